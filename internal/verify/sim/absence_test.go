@@ -56,6 +56,7 @@ func (s *script) stepsAgain() (again int) {
 }
 
 func TestAGatewaysLongAbsenceRedoesNoStep(t *testing.T) {
+	t.Parallel()
 	setups := map[string]func(*setup){
 		"no standbys": func(*setup) {}, "standbys": standbys, "large logs": wideActivations, "one replica": replicas(1),
 		"a long lease": func(s *setup) { s.lease = 30 * time.Second },
@@ -93,6 +94,7 @@ func TestADeadGatewaysResultsAreNoLoad(t *testing.T) {
 
 // The gateway goes away at any point of the clusters and loads that seeds draw.
 func TestSeededAbsencesRedoNoStep(t *testing.T) {
+	t.Parallel()
 	away := func(w *world, _ *process) func() {
 		gateway := w.pick(func(p *process) bool { return p.owner != nil })
 		if wake := pause(w, gateway); wake != nil {
@@ -110,6 +112,7 @@ func TestSeededAbsencesRedoNoStep(t *testing.T) {
 
 // The gateway keeps its name. When the cut heals, each link comes back at its own time.
 func TestSeededHealedCutsRedoNoStep(t *testing.T) {
+	t.Parallel()
 	away := func(w *world, _ *process) func() {
 		gateway := w.pick(func(p *process) bool { return p.owner != nil })
 		length := between(w.random, time.Second, 9*time.Second)
@@ -231,6 +234,7 @@ func TestAGatewayThatPausesAgainAsItGoesOnRedoesNoStep(t *testing.T) {
 // Every stage has only its results. If each waited for its next input, their rebuilds would add up to over 30 s.
 // A token that has stopped halfway can cost two.
 func TestStagesThatKeptOnlyResultsRebuildTogether(t *testing.T) {
+	t.Parallel()
 	const prompt, cost = 2000, 4 * time.Millisecond
 	setups := map[string]func(*setup){
 		"small logs": func(*setup) {}, "large logs": wideActivations,

@@ -66,6 +66,7 @@ func TestShortPromptsPassOverdueLongOnes(t *testing.T) {
 }
 
 func TestLongPromptsKeepTheirShareOfAnOverload(t *testing.T) {
+	t.Parallel()
 	r := play(t, crowdedWorkload(60,
 		trafficClass{Rate: 90, Prompt: shortPrompt, Output: shortAnswer},
 		trafficClass{Rate: 1, Prompt: lengths{20_000, 0.2, 30_000}, Output: shortAnswer},
@@ -90,6 +91,7 @@ func TestBurstAtAnEngineThatBatchesGetsTimelyFirstTokens(t *testing.T) {
 }
 
 func TestKeysShareAnOverloadByWeight(t *testing.T) {
+	t.Parallel()
 	r := play(t, crowdedWorkload(40,
 		trafficClass{Key: "one", Weight: 1, Rate: 150, Prompt: shortPrompt, Output: shortAnswer},
 		trafficClass{Key: "three", Weight: 3, Rate: 75, Prompt: shortPrompt, Output: shortAnswer},
@@ -111,6 +113,7 @@ func memoryOverload() *workload {
 }
 
 func TestOverloadLeavesMemoryForAModestKey(t *testing.T) {
+	t.Parallel()
 	file := memoryOverload()
 	class := file.Traffic[0]
 	class.Key, class.Rate = "modest", 5
@@ -125,6 +128,7 @@ func TestOverloadLeavesMemoryForAModestKey(t *testing.T) {
 }
 
 func TestOverloadLeavesMemoryForALostMachine(t *testing.T) {
+	t.Parallel()
 	file := memoryOverload()
 	file.Faults = []faultPlan{{At: 11, Do: "kill", Target: "machine"}}
 	r := play(t, file, replayOptions{})
@@ -170,6 +174,7 @@ func TestARebuildCountsOnceAgainstANewPrompt(t *testing.T) {
 }
 
 func TestTheLastReplicaIsNotRefusedForHavingNoStandbys(t *testing.T) {
+	t.Parallel()
 	for _, do := range []string{"term", "kill"} {
 		file := crowdedWorkload(30, trafficClass{Rate: 4, Prompt: lengths{2000, 0.3, 4000}, Output: lengths{200, 0.3, 400}})
 		file.Faults = []faultPlan{{At: 25, Do: do, Target: "machine"}}

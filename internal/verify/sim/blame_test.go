@@ -97,6 +97,7 @@ func TestSlowCallsAreNotHeldAgainstARequest(t *testing.T) {
 // A double fault is aimed where it does most harm: the second part strikes whichever holder has taken
 // over a stream from the first, at a random moment of that repair.
 func TestDoubleFaultsConvictNobody(t *testing.T) {
+	t.Parallel()
 	loseMachine := func(silent bool) fault {
 		return func(w *world, victim *process) func() {
 			for _, p := range w.processes {
@@ -157,6 +158,7 @@ func TestDoubleFaultsConvictNobody(t *testing.T) {
 
 // An engine that panics at every call must not pass for a bad request, though two do so in turn.
 func TestEnginesThatPanicConvictNobody(t *testing.T) {
+	t.Parallel()
 	failures := 0
 	for seed := range uint64(100) {
 		s := newSeededScript(t, seed, standbys, func(s *setup) { s.hosts, s.device.callCost = 3, 5*time.Millisecond })
@@ -174,6 +176,7 @@ func TestEnginesThatPanicConvictNobody(t *testing.T) {
 }
 
 func TestRequestThatPanicsIsConvictedAndEndsNoProcess(t *testing.T) {
+	t.Parallel()
 	most := 0
 	for seed := range uint64(30) {
 		s := newSeededScript(t, seed, func(s *setup) { s.hosts, s.device.callCost = int(seed%2)*3, 4*time.Millisecond })
@@ -189,6 +192,7 @@ func TestRequestThatPanicsIsConvictedAndEndsNoProcess(t *testing.T) {
 }
 
 func TestStateThatCannotBeCopiedEndsAtMostSixProcesses(t *testing.T) {
+	t.Parallel()
 	for name, task := range map[string]task{"export": exporting, "import": importing} {
 		for how, effect := range map[string]effect{"exits": exits, "hangs": hangs, "panics": panics, "crashes": crashes} {
 			t.Run(name+" "+how, func(t *testing.T) {
@@ -246,6 +250,7 @@ func TestStreamThatOutlivesManyHoldersKeepsItsStandby(t *testing.T) {
 
 // Each loss takes a whole replica, while several stages of a stream are being rebuilt there.
 func TestThreeLostReplicasEndNoRequest(t *testing.T) {
+	t.Parallel()
 	struckThrice := 0
 	for seed := range uint64(100) {
 		s := newSeededScript(t, seed, replicas(5), func(s *setup) {
@@ -309,6 +314,7 @@ func loseMachinesInTurn(t *testing.T, seed uint64, layout func(*setup)) {
 }
 
 func TestBadRequestThatIsSentForTwoMinutesEndsFewProcesses(t *testing.T) {
+	t.Parallel()
 	places := map[string]int{"prompt": 20, "token": 85, "rebuild": 60}
 	// What the client does after each process that it has ended or hung.
 	habits := map[string]func(*script, *client) *client{
@@ -451,6 +457,7 @@ func TestBystanderLeavesANewEngineThatATrialHangs(t *testing.T) {
 
 // The first gateway's news of a failure goes to holders that the resume is about to end, or that have only just started.
 func TestWarningsReachAResumeThoughAllHoldersDie(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(600) {
 		s := newSeededScript(t, seed, replicas(2+int(seed%2)), standbys, func(s *setup) {
 			s.stages, s.gateways, s.latency, s.vouches = 1, 2, 15*time.Millisecond, seed%4 < 2
@@ -487,6 +494,7 @@ func TestAnAnswerClearsNoFailureOfALostStage(t *testing.T) {
 
 // While a holder is only silent, its heir rebuilds as a spare, and dies of that before anyone knows.
 func TestSparesThatDieInARebuildCount(t *testing.T) {
+	t.Parallel()
 	for _, resumes := range []bool{false, true} {
 		for seed := range uint64(100) {
 			s := newSeededScript(t, seed, replicas(2+int(seed%3)), func(s *setup) { s.stages, s.latency, s.vouches = 1, 10*time.Millisecond, false })

@@ -21,6 +21,7 @@ func (s *script) badTokenAmongOthers(stage int) (failed int) {
 }
 
 func TestABadTokenLeavesTheLastReplicaToOthers(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		s := newSeededScript(t, seed, slowRestarts, func(s *setup) {
 			s.vouches, s.standby = seed%2 == 0, []placement.Standby{placement.Never, placement.Always}[seed/2%2]
@@ -150,6 +151,7 @@ func TestAllStreamsOfAFullCallOutliveItsHang(t *testing.T) {
 
 // Each standby lags, so it needs two calls, and the heir has streams of its own to serve in between.
 func TestStreamsOfAHungCallOutliveItOnABusyHeir(t *testing.T) {
+	t.Parallel()
 	for _, call := range []time.Duration{50 * time.Millisecond, 100 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond} {
 		for _, count := range []int{2, 3} {
 			s := newScript(t, replicas(count), oneStage, slowRestarts, func(s *setup) {

@@ -109,6 +109,7 @@ func largeState(memoryMiB int, faults ...faultPlan) *workload {
 }
 
 func TestLargeStateIsCopiedInSpareTimeAndPromptsDoNotWaitForThat(t *testing.T) {
+	t.Parallel()
 	const seeds = 4
 	var worst, first time.Duration
 	for seed := range uint64(seeds) {

@@ -22,6 +22,7 @@ func cableWorkload(fault faultPlan) *workload {
 }
 
 func TestCopiesLeaveTheCableToTokens(t *testing.T) {
+	t.Parallel()
 	const runs, limit = 12, 90 * time.Millisecond
 	var mean time.Duration
 	for run := range uint64(runs) {
@@ -39,6 +40,7 @@ func TestCopiesLeaveTheCableToTokens(t *testing.T) {
 }
 
 func TestBusyMachineDrainsUnnoticed(t *testing.T) {
+	t.Parallel()
 	file := fleetWorkload("packed", faultPlan{Do: "term", Target: "machine"})
 	file.Cluster.Work, file.Traffic[0].Streams, file.Traffic[0].Output, file.Duration = 100, 1200, lengths{400, 0.5, 800}, 26
 	if got := expectHarm(t, file, harm{extra: 50 * time.Millisecond}); got.moves == 0 || got.failovers > 0 {
@@ -48,6 +50,7 @@ func TestBusyMachineDrainsUnnoticed(t *testing.T) {
 
 // One run's worst wait depends more on the seed than on the mechanism, so means are judged, and so is what it holds back.
 func TestNewStandbysDoNotHoldUpRepairs(t *testing.T) {
+	t.Parallel()
 	const runs, maxWait, maxCopied = 6, 1500 * time.Millisecond, 20_000
 	const maxOneWait = 2 * maxWait // so that the mean hides no outlier
 	var waits, copies atomic.Int64

@@ -21,6 +21,7 @@ func (s *script) cordon(host string) {
 func onHost(name string) steer.Places { return func(host, _ string) bool { return host == name } }
 
 func TestCordonsThatComeAndGoCostNoStep(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		s := newSeededScript(t, seed, replicas(3), standbys, func(s *setup) { s.hosts, s.gateways = 3, 2 })
 		for i := range 5 {

@@ -28,6 +28,7 @@ func TestPromptsLeaveACrowdedHeirForPeersThatAreBack(t *testing.T) {
 
 // The last stage has the prompts stored, so they count as delivered before the first stage has run them.
 func TestARaceOfRebuildsRunsNoNewPositionOfAStoredPrompt(t *testing.T) {
+	t.Parallel()
 	for _, count := range []int{3, 6} {
 		s := costly(t, replicas(1), func(s *setup) { s.standby = placement.Never })
 		for range count {

@@ -104,6 +104,7 @@ func overfull(t *testing.T, seed uint64) *script {
 
 // The holder that is cut off soon has all the room, and its peer none.
 func TestAHolderThatIsCutOffGetsNoWorkForItsRoom(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		s := overfull(t, seed)
 		victim := s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == int(seed/2) })
@@ -127,6 +128,7 @@ func TestAHolderThatIsCutOffGetsNoWorkForItsRoom(t *testing.T) {
 }
 
 func TestNoStageReturnsToADeadLinkForItsRoom(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 26, 30} { // in the last three, neighbours move at the same time
 		s := overfull(t, seed)
 		a, b := s.pick(func(p *process) bool { return p.name == "m/r0/s0" }), s.pick(func(p *process) bool { return p.name == "m/r0/s1" })

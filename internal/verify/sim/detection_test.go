@@ -40,6 +40,7 @@ func slowVerdicts(t *testing.T, file *workload) (r *replay, victims, others []in
 }
 
 func TestSickMachineIsLeftAtOnceAndUntilItIsWell(t *testing.T) {
+	t.Parallel()
 	file := fleetWorkload("auto", faultPlan{Do: "squeeze", Target: "machine", Duty: 0.8, For: 5})
 	file.Cluster.Machines.Cores, file.Cluster.Work, file.Duration = 4, 6000, 27
 	r, victims, others := slowVerdicts(t, file)
@@ -68,6 +69,7 @@ func TestThrottledProcessIsLeft(t *testing.T) {
 
 // The survivors of a large loss are saturated, four processes to a core.
 func TestMachineThatIsBusyWithItsOwnWorkKeepsIt(t *testing.T) {
+	t.Parallel()
 	file := fleetWorkload("auto", faultPlan{Do: "power-loss", Target: "machine", Count: 2})
 	file.Cluster.Work = 1800
 	r, _, others := slowVerdicts(t, file)
@@ -86,6 +88,7 @@ func onMachines(t *testing.T, gateways int) *script {
 }
 
 func TestSilentMachineIsGivenUpOnePermitAfterAPoll(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 60*time.Millisecond; delay += 10 * time.Millisecond {
 		s := onMachines(t, 1)
 		s.runFor(delay)
@@ -153,6 +156,7 @@ func TestGatewaysDoNotPassAClientRoundForEver(t *testing.T) {
 
 // Another holder of its stage has been left already, which is all that a shortage of CPU would allow.
 func TestAnEngineFarSlowerThanItsPeersIsLeftBesideAnother(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		s := newSeededScript(t, seed, func(s *setup) { s.cost, s.device.callCost = 20*time.Microsecond, 15*time.Millisecond })
 		for i := range 100 {

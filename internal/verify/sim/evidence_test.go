@@ -60,6 +60,7 @@ func TestABadTokenLeavesTheLastReplicaThoughNoneRestarts(t *testing.T) {
 }
 
 func TestADeclaredLongestCallFreesBystandersInTime(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		s := newSeededScript(t, seed, replicas(6), func(s *setup) { s.longestCall, s.device.callCost = time.Second, 20*time.Millisecond })
 		others := slices.Clone(s.crowd(24, 150))

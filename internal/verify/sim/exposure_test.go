@@ -320,6 +320,7 @@ func TestAStandbyThatCannotBeReplacedHoldsNoDrainOpen(t *testing.T) {
 
 // Either copy would take over 4 minutes. The slower gains less than wire.SecuredEvery in 15 s, so it shows no progress.
 func TestASlowCopyHoldsADrainOpenOnlySoLong(t *testing.T) {
+	t.Parallel()
 	for exportPace, want := range map[time.Duration]time.Duration{75 * time.Millisecond: 15 * time.Second, 50 * time.Millisecond: 4 * time.Minute} {
 		s := costly(t, replicas(3), func(s *setup) { s.stages, s.stateBytes, s.keepTurns, s.window = 1, 16384, 0, 8192 })
 		c := s.request(longHistory, 5500)

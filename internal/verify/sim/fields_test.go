@@ -7,6 +7,7 @@ import (
 
 // Each heir is sent its request's fields again, 1 MiB for each round trip.
 func TestAKillAmongLargeFieldsCostsUnderFiveSeconds(t *testing.T) {
+	t.Parallel()
 	killAmong := func(fieldBytes int) error {
 		s := newScript(t, replicas(2), func(s *setup) {
 			s.stages, s.stepDelay, s.cost, s.memory, s.maxGenerations = 1, time.Second, 20*time.Microsecond, 4<<30, 2000

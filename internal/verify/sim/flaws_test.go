@@ -293,6 +293,7 @@ func TestTurnsThatCameFromAMachineAreDroppedEverywhere(t *testing.T) {
 }
 
 func TestChecksCostTheSameInAnyFleet(t *testing.T) {
+	t.Parallel()
 	for _, shape := range [][2]int{{1, 1}, {3, 1}, {40, 6}} {
 		for _, cost := range []time.Duration{50 * time.Microsecond, 5 * time.Millisecond} {
 			t.Run(fmt.Sprint(shape, cost), func(t *testing.T) {

@@ -53,6 +53,7 @@ func TestAFullFleetAbsorbsItsLargestLoss(t *testing.T) {
 
 // Twelve of these answers fill what one of the two holders has.
 func TestAdmissionForeseesLongAnswers(t *testing.T) {
+	t.Parallel()
 	accepted := func(shortAnswers int, apart time.Duration) int {
 		s := costly(t, replicas(2), func(s *setup) {
 			s.stages, s.memory, s.cost, s.stepDelay, s.keepTurns = 1, 40<<20, 20*time.Microsecond, 10*time.Millisecond, 0

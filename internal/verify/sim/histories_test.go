@@ -41,6 +41,7 @@ type histories struct {
 }
 
 func TestLongHistoriesStayProtected(t *testing.T) {
+	t.Parallel()
 	failovers := 0
 	for seed := range uint64(12) {
 		r := runHistories(seed, tracer())

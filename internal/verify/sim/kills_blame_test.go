@@ -13,6 +13,7 @@ import (
 // These tests are about losses that are no request's doing, and about bad requests in their midst.
 
 func TestAKillASecondBarsNoPopularPrompt(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		s := newSeededScript(t, seed, replicas(6), slowCalls, func(s *setup) {
 			s.stages, s.standby, s.stateIgnoresSampling, s.vouches = 2, placement.ByBudget, true, seed%3 > 0
@@ -38,6 +39,7 @@ func TestAKillASecondBarsNoPopularPrompt(t *testing.T) {
 }
 
 func TestSixLostReplicasEndNoRequest(t *testing.T) {
+	t.Parallel()
 	failed := 0
 	for seed := range uint64(200) {
 		s := newSeededScript(t, seed, replicas(8), func(s *setup) {
@@ -137,6 +139,7 @@ func TestCopiesThatPassDoNotExcuseABadSeed(t *testing.T) {
 }
 
 func TestAPromptThatEndsEnginesOneCallLateHasEightTries(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		s := newSeededScript(t, seed, replicas(14), oneStage, func(s *setup) {
 			s.gateways, s.cost, s.maxPositions, s.stepDelay, s.device.callCost = 1, 100*time.Microsecond, 4000, 0, 10*time.Millisecond
@@ -199,6 +202,7 @@ func packed(s *setup) { s.stages, s.ownHosts, s.device.callCost = 2, true, 20*ti
 
 // Every lost process has run the stream.
 func TestSevenLostMachinesEndNoRequest(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(60) {
 		s := newSeededScript(t, seed, replicas(10), packed, func(s *setup) { s.stages, s.vouches = 2+int(seed/2%2), seed%5 > 0 })
 		c := s.request(200, 200)

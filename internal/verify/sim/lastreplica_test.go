@@ -68,6 +68,7 @@ func (s *script) killUnderPrompt(kills int, c *client) {
 }
 
 func TestAStandbyDoesNotCarryABadPromptToTheLastReplica(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		s := newSeededScript(t, seed, slowRestarts, standbys, func(s *setup) { s.vouches, s.cost = seed%2 == 0, 50*time.Microsecond })
 		others := slices.Clone(s.crowd(12, 900))

@@ -24,6 +24,7 @@ func TestAStageForgetsTheLogThatAStandbyCovers(t *testing.T) {
 }
 
 func TestStandbysWithNoLogsFeedEachOther(t *testing.T) {
+	t.Parallel()
 	for tokens := 50; tokens < 150; tokens += 7 {
 		s := newScript(t, standbys, wideActivations)
 		c := s.streaming(1000)
@@ -65,6 +66,7 @@ func TestATurnWithNoLogIsReusedOnlyAsFarAsItsReaderHasIt(t *testing.T) {
 
 // Stage 1 waits for its reader before it uses a stored turn, and hands back just before that.
 func TestAStageThatHasHandedBackUsesNoStoredTurn(t *testing.T) {
+	t.Parallel()
 	for late := time.Duration(0); late < 5*time.Millisecond; late += 100 * time.Microsecond {
 		s := newScript(t, replicas(1), wideActivations, func(s *setup) { s.keepTurns = time.Minute })
 		first := s.request(300, 5)
@@ -199,6 +201,7 @@ func TestADrainLeavesTheLaterStandbysUsable(t *testing.T) {
 
 // Every stage but the last has a large log, and its heir has none of it. The last is lost before its new standby has caught up.
 func TestANewStandbyBehindALargeLogSavesWhatItHas(t *testing.T) {
+	t.Parallel()
 	for stages := 2; stages <= 3; stages++ {
 		s := costly(t, replicas(3), func(s *setup) { s.stages, s.activationBytes = stages, 3072 })
 		c := s.request(longHistory, 400)

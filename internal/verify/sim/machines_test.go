@@ -31,6 +31,7 @@ func longestWait(clients []*client) (longest time.Duration) {
 }
 
 func TestSeveralMachinesAreCutOffTogether(t *testing.T) {
+	t.Parallel()
 	const hosts, cutHosts = 40, 8
 	for seed := range uint64(12) {
 		s := newScript(t, replicas(40), func(s *setup) {

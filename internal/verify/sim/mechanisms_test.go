@@ -65,6 +65,7 @@ func TestStarvedMachineLosesItsWork(t *testing.T) {
 }
 
 func TestMachineCutFromOtherStagesLosesItsWork(t *testing.T) {
+	t.Parallel()
 	file := fleetWorkload("auto", faultPlan{Do: "cut", Target: "machine", From: "stages", For: 5})
 	expectHarm(t, file, harm{extra: time.Second, first: 1500 * time.Millisecond})
 }
@@ -78,6 +79,7 @@ func TestMachineCutFromTheDirectoryCostsNothing(t *testing.T) {
 
 // One run's worst first token varies more than the mechanism changes it, so the mean is judged too.
 func TestSlowCopiesLeaveTimeForPrompts(t *testing.T) {
+	t.Parallel()
 	const runs, limit = 8, 1250 * time.Millisecond
 	var mean time.Duration
 	for run := range uint64(runs) {
@@ -93,6 +95,7 @@ func TestSlowCopiesLeaveTimeForPrompts(t *testing.T) {
 }
 
 func TestStandbysSurviveTheirHoldersMachine(t *testing.T) {
+	t.Parallel()
 	file := fleetWorkload("auto", faultPlan{Do: "kill", Target: "machine"})
 	file.Cluster.Machines.Count, file.Cluster.Machines.Cores = 3, 2
 	expectHarm(t, file, harm{extra: 400 * time.Millisecond})
@@ -106,6 +109,7 @@ func joinWorkload(run uint64) *workload {
 }
 
 func TestNewcomerIsNotRushed(t *testing.T) {
+	t.Parallel()
 	for run := range uint64(2) {
 		r := play(t, joinWorkload(run), replayOptions{})
 		at := r.fired[0].plan.At
@@ -120,6 +124,7 @@ func TestNewcomerIsNotRushed(t *testing.T) {
 
 // One run's worst first token is from 0.6 to 1.8 s by chance alone, so it takes a mean to judge it.
 func TestJoinDelaysNobody(t *testing.T) {
+	t.Parallel()
 	const runs, limit = 12, 1100 * time.Millisecond
 	var mean time.Duration
 	for run := range uint64(runs) {
@@ -131,6 +136,7 @@ func TestJoinDelaysNobody(t *testing.T) {
 }
 
 func TestGatewayThatHearsFewMachinesDoubtsItself(t *testing.T) {
+	t.Parallel()
 	s, clients := busyScript(t, 120, replicas(8), func(s *setup) { s.hosts, s.cost = 8, 200*time.Microsecond })
 	gateway := s.gateway()
 	s.runFor(8 * time.Second)

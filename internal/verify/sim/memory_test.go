@@ -69,6 +69,7 @@ func TestTheFieldsOfStandbysCountAsMemory(t *testing.T) {
 }
 
 func TestTheSparesOfALostStageDoNotOverflowALink(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, replicas(2), func(s *setup) {
 		s.stages, s.stepDelay, s.cost, s.memory, s.maxGenerations = 1, time.Second, 20*time.Microsecond, 4<<30, 2000
 	})

@@ -8,6 +8,7 @@ import (
 // The mechanisms that decide when and how stages move. See mechanisms_test.go.
 
 func TestFailingMachineIsLeftWithoutCopying(t *testing.T) {
+	t.Parallel()
 	const seeds = 4
 	var mean time.Duration
 	for seed := range uint64(seeds) {
@@ -24,6 +25,7 @@ func TestFailingMachineIsLeftWithoutCopying(t *testing.T) {
 }
 
 func TestBentRoutesComeHomeOnABusyFleet(t *testing.T) {
+	t.Parallel()
 	file := fleetWorkload("packed", faultPlan{Do: "kill", Target: "random-stage", Count: 4, RestartAfter: 1})
 	file.Cluster.Work, file.Traffic[0].Streams, file.Traffic[0].Output, file.Duration = 600, 900, lengths{400, 0.5, 800}, 26
 	file.Faults = append(file.Faults, faultPlan{At: 18, Do: "squeeze", Target: "all-machines", Duty: 0.45, For: 8})

@@ -138,6 +138,7 @@ func killAmongSlowRebuilds(t *testing.T, streams int) {
 }
 
 func TestPreemptionRedoesNoStep(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(*disk){
 		"a full disk":     func(d *disk) { d.full = 1 },
 		"a stalled disk":  func(d *disk) { d.slowness = 20 * time.Second },
@@ -157,6 +158,7 @@ func TestPreemptionRedoesNoStep(t *testing.T) {
 
 // Two streams fit until each fills five chunks, which is where one is preempted.
 func TestRebuildsThatEndWithAChunkDoNotDisplaceEachOtherForEver(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(30) {
 		s := newSeededScript(t, seed, replicas(1), func(s *setup) {
 			s.stages, s.stateBytes, s.memory, s.stepDelay, s.cost = 1, 256, 203_984, 30*time.Millisecond, 100*time.Microsecond
@@ -171,6 +173,7 @@ func TestRebuildsThatEndWithAChunkDoNotDisplaceEachOtherForEver(t *testing.T) {
 
 // Each stage has room for one stream, but not beside the last block of the log that the other has left there.
 func TestLogsThatAreLeftBehindDoNotBlockTheirStages(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		s := newSeededScript(t, seed, replicas(1), func(s *setup) {
 			s.stateBytes, s.activationBytes, s.memory, s.disks = 256, 512, 249_184, seed%2 == 0

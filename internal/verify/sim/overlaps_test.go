@@ -183,6 +183,7 @@ func (s *script) killTwice(c *client, after time.Duration) {
 }
 
 func TestCopiesDoNotStallBehindALongSuspect(t *testing.T) {
+	t.Parallel()
 	for _, after := range []time.Duration{2 * time.Second, 20 * time.Second} {
 		s := costly(t, replicas(6), func(s *setup) { s.stages, s.gateways, s.stateBytes = 1, 1, 64 })
 		c := s.request(5*longHistory, 2)

@@ -43,6 +43,7 @@ func (b *bottleneck) offer(t *testing.T, load float64, run uint64) (seen period)
 }
 
 func TestOverloadKeepsGoodputAndSpeed(t *testing.T) {
+	t.Parallel()
 	for _, b := range bottlenecks {
 		t.Run(b.name, func(t *testing.T) {
 			var best int

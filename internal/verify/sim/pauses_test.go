@@ -63,6 +63,7 @@ func TestPausesOfAStageAndItsGatewayDoNotAddUp(t *testing.T) {
 
 // Hiccups come one after another, in the clusters and loads that seeds draw.
 func TestSeededHiccupsRedoNoStep(t *testing.T) {
+	t.Parallel()
 	hiccups := mode{name: "hiccups", maxFaults: 12, healing: 1, replicas: 2, faults: []namedFault{
 		{"pause of a gateway", pauseGateway}, {"pause of a machine", pauseMachine},
 	}}

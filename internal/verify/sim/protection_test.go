@@ -114,6 +114,7 @@ func TestAStageThatCatchesUpKeepsNoRequestAliveThatCannotEnd(t *testing.T) {
 
 // The copy is so slow that it shows no progress, so the drain does not wait for it.
 func TestACopyThatOutlastsADrainGoesOn(t *testing.T) {
+	t.Parallel()
 	for _, ofStandby := range []bool{true, false} {
 		s := costly(t, replicas(3), func(s *setup) { s.stages, s.stateBytes, s.keepTurns, s.window = 1, 16384, 0, 8192 })
 		c := s.request(longHistory, 1500)

@@ -67,6 +67,7 @@ func manyStandbys(t *testing.T) *script {
 }
 
 func TestAKillCostsUnderFiveSecondsWithStandbysOnASlowDisk(t *testing.T) {
+	t.Parallel()
 	for name, slow := range map[string]func(*disk){
 		"takes 15 ms for reads that overlap": func(d *disk) { d.slowness = 15 * time.Millisecond },
 		"takes 1 ms for each in turn":        func(d *disk) { d.readTime = time.Millisecond },
@@ -80,6 +81,7 @@ func TestAKillCostsUnderFiveSecondsWithStandbysOnASlowDisk(t *testing.T) {
 }
 
 func TestAKillCostsUnderFiveSecondsWithStandbysOnADiskThatIsSlowerThanTheEngine(t *testing.T) {
+	t.Parallel()
 	crawl := func(d *disk) { d.readTime = 15 * time.Millisecond }
 	if err := killOverDisks(t, false, crawl); err != nil {
 		t.Error(err)

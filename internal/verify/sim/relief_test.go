@@ -123,6 +123,7 @@ func TestAStandbyLeavesItsStreamsMachineAfterAMoveIsCalledOff(t *testing.T) {
 
 // With large logs, an earlier stage's standby that is ahead of the next one's cannot feed it.
 func TestStandbysStayInStepAfterADrain(t *testing.T) {
+	t.Parallel()
 	for phase := range 16 {
 		s := costly(t, replicas(3), func(s *setup) {
 			s.activationBytes, s.cost, s.stepDelay = 3072, 5*time.Millisecond, 200*time.Millisecond
@@ -180,6 +181,7 @@ func TestADrainLeavesALongStreamACopyEvenOnASlowPeer(t *testing.T) {
 
 // A whole copy takes over 20 s.
 func TestADrainWaitsForAsLongAsItsCopiesAdvance(t *testing.T) {
+	t.Parallel()
 	for _, ofStandby := range []bool{true, false} {
 		s := costly(t, oneCopy, replicas(3), func(s *setup) { s.stages, s.stateBytes, s.keepTurns = 1, 8192, 0 })
 		c := s.request(longHistory, 2500)
@@ -224,12 +226,14 @@ func lateAfterDrainAndLoss(t *testing.T, between time.Duration) (late error) {
 }
 
 func TestCopiesAreInStepSoonAfterAHandover(t *testing.T) {
+	t.Parallel()
 	if err := lateAfterDrainAndLoss(t, 450*time.Millisecond); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestTwoStagesLostWithinAStepOfAHandover(t *testing.T) {
+	t.Parallel()
 	if err := lateAfterDrainAndLoss(t, 100*time.Millisecond); err != nil {
 		t.Error(err)
 	}

@@ -35,6 +35,7 @@ func play(t *testing.T, file *workload, options replayOptions) *replay {
 }
 
 func TestReplaySurvivesEachFault(t *testing.T) {
+	t.Parallel()
 	// least is what the fault must cost some stream, to show that it struck.
 	for _, c := range []struct {
 		plan  faultPlan

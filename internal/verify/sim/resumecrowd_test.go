@@ -73,6 +73,7 @@ func TestAGatewayThatFindsAllHoldersLateKeepsToItsRound(t *testing.T) {
 
 // It is TestAResumeLooksPastAHolderThatWasGivenUp, once the others have used up the budget.
 func TestAResumeInACrowdLooksPastAHolderThatWasGivenUp(t *testing.T) {
+	t.Parallel()
 	s, crowd := crowdOnOneGateway(t)
 	c := crowd[0]
 	unheard, before := c.stream, c.stream.route[0]

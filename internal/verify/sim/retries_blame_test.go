@@ -205,6 +205,7 @@ func TestAStandbyStopsAStreamThatEndsEnginesAMomentLate(t *testing.T) {
 }
 
 func TestARetryOfARequestThatEndsEnginesOneCallLateHasOneTry(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		s := newSeededScript(t, seed, replicas(24), oneStage, func(s *setup) {
 			s.gateways, s.cost, s.maxPositions, s.stepDelay, s.device.callCost = 1+int(seed/4), 100*time.Microsecond, 4000, 0, 10*time.Millisecond
@@ -228,6 +229,7 @@ func TestARetryOfARequestThatEndsEnginesOneCallLateHasOneTry(t *testing.T) {
 
 // Where no exit can be proven, holders that end at about the same time are given up in the same instant.
 func TestBadPromptsThatFailTogetherEndFourProcessesEach(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(100) {
 		s := newSeededScript(t, seed, replicas(10), oneStage, slowRestarts, func(s *setup) { s.vouches = false })
 		for i := range uint64(2) {
@@ -260,6 +262,7 @@ func endedByCopies(t *testing.T, seeds ...uint64) (most int) {
 
 // About one run in fifty shows it.
 func TestKnownCopiesEndAFifthProcess(t *testing.T) {
+	t.Parallel()
 	var verdict error
 	for seed := uint64(0); seed < 600 && verdict == nil; seed++ {
 		verdict = beyond(endedByCopies(t, seed), maxRepeats)

@@ -25,6 +25,7 @@ func neededAt(at seconds, zones int, faults ...faultPlan) (needed float64) {
 }
 
 func TestAnOutageLeavesTheReplicasNeeded(t *testing.T) {
+	t.Parallel()
 	want := neededAt(45, 3)
 	for _, plan := range []faultPlan{
 		{At: 20, Do: "pause", Target: "directory-majority", For: 26},

@@ -131,6 +131,7 @@ func TestSeeds(t *testing.T) {
 // TestSeedsThatOnceFailed runs every seed that is known to have found a bug. A change to the
 // protocol changes what a seed does, so the mutants and the scripted tests pin the bugs themselves.
 func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
 	for bug, seeds := range map[string][]uint64{
 		"a spare's answer to a seal was taken for a later one": {
 			551, 719, 879, 1189, 1301, 1447, 1709, 2551, 3160, 7560, 11058, 11319, 12028, 13123, 18239, 18611, 20836, 23183, 25251, 25784, 28687, 29647,
@@ -205,6 +206,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	digests := map[uint64]bool{}
 	for seed := range uint64(40) {
 		a, b := Run(seed, nil), Run(seed, io.Discard)

@@ -8,6 +8,7 @@ import (
 // What a cluster sends when everything is late. If that grows, it keeps a cluster that is short of CPU so for ever.
 
 func TestControlTrafficDoesNotGrowWithLatenessOrTheFleet(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{20, 60} {
 		s := newScript(t, replicas(size), func(s *setup) { s.gateways, s.cost, s.stepDelay = 12, 20*time.Microsecond, 200*time.Millisecond })
 		for range 24 {

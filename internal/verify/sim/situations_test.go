@@ -20,6 +20,7 @@ var situationNames = [situationCount]string{
 }
 
 func TestSeedsReachEverySituation(t *testing.T) {
+	t.Parallel()
 	const mostSeeds = 3000
 	var reached situations
 	for seed := uint64(0); seed < mostSeeds && slices.Contains(reached[:], false); seed++ {
@@ -35,6 +36,7 @@ func TestSeedsReachEverySituation(t *testing.T) {
 }
 
 func TestRandomPolicyBreaksNoPromise(t *testing.T) {
+	t.Parallel()
 	m := &mode{name: "only meddling", faults: meddling, maxFaults: 1, healing: 1, meddles: true, replicas: 2}
 	moved, failovers := 0, 0
 	for seed := range uint64(150) {
@@ -52,6 +54,7 @@ func TestRandomPolicyBreaksNoPromise(t *testing.T) {
 }
 
 func TestPoisonCostsAtMostEightProcesses(t *testing.T) {
+	t.Parallel()
 	m := &modes[slices.IndexFunc(modes, func(m mode) bool { return m.poisons })]
 	for seed := range uint64(300) {
 		if r := runMode(m, seed, tracer()); !r.OK() {

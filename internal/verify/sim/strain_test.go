@@ -31,6 +31,7 @@ func (s *script) refusalsWithin(d time.Duration) (refusals int) {
 }
 
 func TestGatewayThatIsBehindTakesOnlyResumes(t *testing.T) {
+	t.Parallel()
 	s, clients := busyScript(t, 120)
 	s.network.lag = 700 * time.Millisecond
 	s.expect(s.refusalsWithin(time.Second) == 0, "it refused work after less than a second")
@@ -46,6 +47,7 @@ func TestGatewayThatIsBehindTakesOnlyResumes(t *testing.T) {
 }
 
 func TestGatewayWithLittleWorkIsNeverBehind(t *testing.T) {
+	t.Parallel()
 	s, _ := busyScript(t, 20)
 	s.network.lag = 700 * time.Millisecond
 	s.expect(s.refusalsWithin(5*time.Second) == 0, "it refused work because of the network")
@@ -64,6 +66,7 @@ func TestOneSlowReplicaOfTwoIsNotTheGatewaysFault(t *testing.T) {
 }
 
 func TestHiccupStartsNoRebuilds(t *testing.T) {
+	t.Parallel()
 	s, _ := busyScript(t, 120)
 	gateway := s.gateway()
 	placed := s.count(record.Placed, gateway)

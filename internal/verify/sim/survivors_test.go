@@ -11,6 +11,7 @@ import (
 // The mechanisms that follow a machine's loss. See mechanisms_test.go.
 
 func TestMachineThatReturnsShakyGetsNoWork(t *testing.T) {
+	t.Parallel()
 	s := newScript(t, replicas(6), func(s *setup) { s.stages, s.hosts, s.cost = 1, 6, 20*time.Microsecond })
 	for i := range 2000 {
 		s.newClient(time.Duration(i)*10*time.Millisecond, 10, 100)
@@ -112,6 +113,7 @@ func slowHeir(t *testing.T, tokens int) (longest time.Duration) {
 }
 
 func TestAStandbyThatTurnsSlowAsItTakesOverIsLeft(t *testing.T) {
+	t.Parallel()
 	if slowHeir(t, 0) >= 5*time.Second {
 		t.Error("want under 5 s")
 	}
@@ -119,6 +121,7 @@ func TestAStandbyThatTurnsSlowAsItTakesOverIsLeft(t *testing.T) {
 
 // The exports for a new standby take 7 s there in all.
 func TestAnHeirThatTurnsSlowBeforeItIsCopiedIsLeft(t *testing.T) {
+	t.Parallel()
 	if slowHeir(t, 1) >= 5*time.Second {
 		t.Error("want under 5 s")
 	}

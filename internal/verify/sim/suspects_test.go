@@ -14,6 +14,7 @@ import (
 func slowRestarts(s *setup) { s.restartTime, s.device.callCost = 35*time.Second, 5*time.Millisecond }
 
 func TestABadPromptLeavesTheLastReplicaToOthers(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		s := newSeededScript(t, seed, slowRestarts, func(s *setup) { s.vouches = seed%2 == 0 })
 		s.crowd(12, 600)
@@ -39,6 +40,7 @@ func TestAPromptThatMetTwoKillsGetsTheLastReplicaOnceItIsIdle(t *testing.T) {
 }
 
 func TestCopiesOfABadPromptEndFourProcessesInAll(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		s := newSeededScript(t, seed, replicas(10), slowRestarts, func(s *setup) { s.stateIgnoresSampling, s.vouches = true, seed%4 > 0 })
 		s.crowd(12, 300)
@@ -57,6 +59,7 @@ func TestCopiesOfABadPromptEndFourProcessesInAll(t *testing.T) {
 }
 
 func TestTheRetryOfAHungPromptLeavesTheLastReplicaToOthers(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		s := newSeededScript(t, seed, replicas(2), func(s *setup) { s.stateIgnoresSampling, s.device.callCost = true, 20*time.Millisecond })
 		s.crowd(32, 900)
@@ -137,6 +140,7 @@ func TestStreamsThatEndBesideASilentHolderAreNoNews(t *testing.T) {
 
 // Each loss takes a whole replica, while several stages of a stream are being rebuilt there.
 func TestFourLostReplicasEndNoRequest(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(100) {
 		s := newSeededScript(t, seed, replicas(8), func(s *setup) {
 			s.standby = placement.ByBudget

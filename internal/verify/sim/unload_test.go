@@ -13,6 +13,7 @@ import (
 
 // The stream's length decides how much of its last chunk is in the engine, and a slow export how many copies come meanwhile.
 func TestAnIdleHolderKeepsAStandbyWhenMemoryRunsOut(t *testing.T) {
+	t.Parallel()
 	for phase := range 6 {
 		s, c := crowdedPeer(t)
 		s.runFor(time.Duration(phase) * 700 * time.Millisecond)
