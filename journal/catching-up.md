@@ -34,6 +34,23 @@ These ran on one guest with 32 AMD EPYC cores, with that logging built in. Each 
 
 Another early run of `large-stages`, on a disturbed host, gave 1,164, 889 and 78. In the later kills of `large-stages` and `whole-zone`, one process was still seen to exit late. In the 2,865, a gateway took 2.7 s to give up a silent stage.
 
+With all the changes, and other work on failure detection and leases, each workload ran once more. All kept every promise and refused nothing. Misses are in bold.
+
+| Workload, and seed | Goals for the worst extra wait | Measured | First token p99 |
+| --- | --- | --- | --- |
+| `agents`, 8203 | 150; 100; 400 | 53; 42; 227 | 334; 184; 475 |
+| `rolling-losses`, 8204 | 350; 450; 350; 350 | 234; 356; 306; 124 | 419 to 572 |
+| `large-stages`, 8201 | 150; 300; 100 | **377**; 263; 44 | 906 to 1,415 |
+| `large-stages`, 8202 | | 17; 191; 70 | 264 to 328 |
+| `zone-loss`, 8205 | 450; 450; 450; 200; 300 | **469**; 365; 300; 65; **391** | 663 to 1,345 |
+| `whole-zone`, 8103 | 400; 500 | **688**; **1,070** | 1,772; 1,087 |
+
+What is left:
+
+- Seed 8201 was the first run on a new guest, and a step took twice the CPU. Its exit was seen late, and its slowest heirs had not loaded their copies. The "before" run of `large-stages` and the run that stalled on its disk were first runs too, so the gain above is overstated, and that stall may have had this cause as well.
+- In `zone-loss`, the last stage of a machine was fenced up to 120 ms after the first. After the kill, the takeover then took 175 ms on the busy survivors.
+- In `whole-zone`, the slowest streams were resumes that had lost a stage too. They were launched again only after 250 to 300 ms, or 550 ms in the silence. A replay shows why: a search waits two permits for the directory, counted from the stage's loss (`steer/search.go`). Starting that at the first suspicion gained nothing there, and was not kept.
+
 ## Copies of idle turns
 
 Gateways already know who has stored a turn, and who is alive. So every 2 s a stage names its long idle turns to one gateway, which answers only for those that have no other keeper. The stage sends those as a drain would, one at a time, once its running streams have their standbys. The receiver announces a turn only if all of it has found room.
