@@ -267,7 +267,7 @@ func killBeforeHeldFirstToken(t *testing.T, joinedFor time.Duration) error {
 }
 
 func TestAKillBeforeAHeldFirstTokenCostsUnderFiveSeconds(t *testing.T) {
-	if err := killBeforeHeldFirstToken(t, 3*time.Second); err != nil {
+	if err := killBeforeHeldFirstToken(t, time.Second); err != nil {
 		t.Error(err)
 	}
 	known.Fails(t, "kill-before-held-first-token", killBeforeHeldFirstToken(t, 50*time.Millisecond))

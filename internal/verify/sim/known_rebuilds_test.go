@@ -39,7 +39,7 @@ func TestKnownAStreamIsPassedBetweenHoldersThatKeepSticking(t *testing.T) {
 	t.Parallel()
 	const call = 4 * time.Second
 	var verdict error
-	for seed := uint64(24); seed < 64 && verdict == nil; seed++ {
+	for seed := uint64(0); seed < 200 && verdict == nil; seed++ { // about one in 30 shows it
 		s := newSeededScript(t, seed, replicas(2), wideActivations, func(s *setup) {
 			s.standby, s.eventLimit, s.maxPositions = placement.ByBudget, 20*maxEvents, 4000
 		})

@@ -167,9 +167,11 @@ func (s *setup) reference(prompt []model.Token, count int, seed uint32) []model.
 	return tokens
 }
 
+func (e *engine) runsMadeUpInput() bool { return e.process.job == nil || e.process.job.Empty() }
+
 func (e *engine) NewState(sampling model.Sampling) model.State {
 	counter := &e.open
-	if job := e.process.job; job == nil || job.Empty() {
+	if e.runsMadeUpInput() {
 		counter = &e.madeUp
 	}
 	if *counter++; e.madeUp > 2 {

@@ -92,7 +92,7 @@ func (e *engine) poisonAt(task wire.Task, position int, word, seed uint32) *pois
 			spared(e.process)
 		default:
 			bad.strikes++
-			e.unlucky = e.unlucky || e.madeUp > 0
+			e.unlucky = e.unlucky || e.runsMadeUpInput()
 			w.reach(poisonFailsCall + situation(bad.effect))
 			if task != wire.Computing {
 				w.reach(poisonedTransfer)
