@@ -100,7 +100,7 @@ func (c *Court) takeVoucher(id uint64, a ask, now clock.Time) {
 
 // Parted implements link.Court.
 func (c *Court) Parted(s *link.Session, goodbye bool) {
-	if juror := c.contacts[s.Juror().ID]; juror != nil && goodbye {
+	if juror := c.contacts[s.Juror().ID]; juror != nil && goodbye && c.wasLastLink(s) {
 		if juror.left = true; juror.own != nil && juror.own != s {
 			juror.own.Close()
 		}
@@ -112,13 +112,24 @@ func (c *Court) Parted(s *link.Session, goodbye bool) {
 	}
 }
 
-// Met implements link.Court. It sends the asks that found no connection.
+// wasLastLink reports whether a gateway has no other link of its own with this stage. Gateways need none with each other.
+func (c *Court) wasLastLink(ended *link.Session) bool {
+	last := c.config.Juror.ID == 0
+	c.links.Each(func(s *link.Session) {
+		if s != ended && s.User != c && s.Juror().ID == ended.Juror().ID {
+			last = false
+		}
+	})
+	return last
+}
+
+// Met implements link.Court. It repeats the asks that found no connection, or were lost with one.
 func (c *Court) Met(s *link.Session, now clock.Time) {
 	if instance := s.Peer().Instance; !slices.Contains(c.met, instance) {
 		c.met = append(c.met[max(0, len(c.met)-maxMet):], instance)
 		c.rollCall.hasten()
 	}
-	if c.rollCall.tries > 0 && s.User == c { // it was dialed for this
+	if c.rollCall.awaits(c.contacts[s.Juror().ID]) {
 		c.send(s, ask{at: now})
 	}
 	if !c.DirectoryIsLate(now) || now >= c.tenure.Until() {

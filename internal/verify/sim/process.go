@@ -271,10 +271,13 @@ func (p *process) settle() {
 	p.machine.Tick(now)
 	if p.holder != nil {
 		p.noteStanding()
+	} else {
+		p.publishDeal()
 	}
 	if p.holder != nil && p.holder.Failure() != nil {
 		p.world.say("%v stops: %v", p, p.holder.Failure())
 		p.world.noteFailure(p.holder.Failure())
+		p.links.Flush(now) // its last words
 		p.exit()
 		return
 	}
