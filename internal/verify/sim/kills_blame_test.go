@@ -66,6 +66,7 @@ func TestErrorsThatNoOnePositionExplainsEndNoRequest(t *testing.T) {
 	s.await("four failed calls", func() bool { return c.done || s.failedCalls[c.seed()] == maxRepeats })
 	setPicky(false)
 	measured(t, "%d calls have failed", s.failedCalls[c.seed()])
+	s.expect(s.failedCalls[c.seed()] == maxRepeats, "want %d", maxRepeats)
 	s.finish()
 }
 
@@ -223,4 +224,50 @@ func TestARequestThatEndsWholeMachinesIsPaused(t *testing.T) {
 	}
 	measured(t, "it ended %d machines", lost)
 	s.expect(lost <= maxCasualties+1 && c.refused, "with its retries it ended %d machines, and then with: %v", lost, c.err)
+}
+
+func TestKillsOfOthersGiveABadRequestNoMoreTries(t *testing.T) {
+	s := newScript(t, replicas(12))
+	bystander := s.streaming(20)
+	for _, stage := range []int{1, 2} {
+		s.kill(s.at(bystander, stage))
+		s.awaitTokens(bystander, 3)
+	}
+	c := s.newClient(0, 20, 20)
+	s.poison(c, 0, 5, exits)
+	s.awaitClients()
+	s.expect(s.exits <= maxRepeats && errors.Is(c.err, owner.ErrModel), "it ended %d processes, and then with: %v", s.exits, c.err)
+	s.runFor(30 * time.Second)
+	for range 2 {
+		c = s.retry(c, c.request.Sampling.Seed)
+		s.awaitClients()
+	}
+	s.expect(s.exits <= maxRepeats+1 && c.refused, "with its retries it ended %d processes, and then with: %v", s.exits, c.err)
+	s.expect(bystander.err == nil, "the bystander ended with: %v", bystander.err)
+}
+
+func TestABadExportGivesABadPromptNoMoreTries(t *testing.T) {
+	for seed := range uint64(5) {
+		s := newSeededScript(t, seed, replicas(14), slowRestarts, oneStage, standbys)
+		export := s.poison(s.newClient(0, 20, 300), 0, 5, exits)
+		export.task = exporting
+		s.await("four exits in exports", func() bool { return s.exits == maxRepeats })
+		prompt := s.poison(s.newClient(5*time.Second, 20, 20), 0, 5, exits)
+		s.verdict()
+		s.expect(export.strikes <= maxRepeats+2 && prompt.strikes <= maxRepeats, "seed %d: they ended %d and %d processes", seed, export.strikes, prompt.strikes)
+	}
+}
+
+// An engine reads the sampling when it makes a state, also if what it then computes does not depend on that.
+func TestCopiesThatPassDoNotExcuseSamplingThatEndsAFirstCall(t *testing.T) {
+	for effect, ending := range map[effect]error{exits: owner.ErrModel, crashes: owner.ErrPoisonous} {
+		s := newScript(t, replicas(10), slowRestarts, oneStage, func(s *setup) { s.stateIgnoresSampling, s.device.limits.Positions = true, 64 })
+		good := s.request(400, 900)
+		s.awaitTokens(good, 1)
+		bad := s.retry(good, good.request.Sampling.Seed+1)
+		s.poison(bad, 0, 0, effect).seed = bad.seed()
+		s.verdict()
+		s.expect(s.exits <= s.casualtyLimit() && errors.Is(bad.err, ending), "it ended %d processes, and then with: %v", s.exits, bad.err)
+		s.expect(good.err == nil, "the other stream ended with: %v", good.err)
+	}
 }

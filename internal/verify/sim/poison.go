@@ -71,6 +71,14 @@ func (w *world) drawPoison() {
 	}
 }
 
+// casualtyLimit is how many processes one bad request may end. Only exits that no stage lives to report need them all.
+func (w *world) casualtyLimit() int {
+	if slices.ContainsFunc(w.poisons, func(bad *poison) bool { return bad.effect == exits }) {
+		return maxCasualties
+	}
+	return maxCasualties / 2
+}
+
 // positions is how many a stage computes for the client: all but the answer's last.
 func (c *client) positions() int { return len(c.request.Prompt) + len(c.want) - 1 }
 

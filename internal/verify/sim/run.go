@@ -424,7 +424,7 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 			w.problem("client %d failed needlessly: %v", c.number, c.err)
 		}
 	}
-	if m.poisons && w.exits-w.lostToChecks() > maxCasualties*outbreaks {
+	if m.poisons && w.exits-w.lostToChecks() > w.casualtyLimit()*outbreaks {
 		w.problem("%d poisonous requests cost %d processes", poisoned, w.exits)
 	}
 }
