@@ -19,6 +19,7 @@ type slot struct {
 	advancing            *Binding
 	restoring            restoring
 	ahead                int // how many positions an heir began with, if that was more than had been delivered
+	survived             int // the most positions that a copy had at any takeover, which may be more than the heir had
 	// reused is how many positions the first binding began with. continues means that they were
 	// those of the generation's earlier self, of which the earlier standby is a copy.
 	reused    int

@@ -82,7 +82,7 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 		default:
 			return order, false
 		}
-		order.Resume = max(order.Resume, next.current.resume)
+		order.Resume = max(order.Resume, next.current.resume, next.survived)
 	}
 	// The owner can be ahead of the next stage if a later one reused an earlier generation's state.
 	order.Resume = max(order.Resume, order.Consumed.Length, g.in.Cursor)
@@ -111,6 +111,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 		o.counts.Handovers++
 	}
 	g.stopSeeking(stage)
+	slot.survived = max(slot.survived, slot.mostCopied())
 	old.notePassedOn(max(order.Resume, slot.mostCopied()))
 	b.stopCopying()
 	o.startRunning(b, now)

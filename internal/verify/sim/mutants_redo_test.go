@@ -26,6 +26,9 @@ var redoMutants = []policyMutant{
 	{"a copy that is further decides a search", "TestAResumePrefersACopyThatIsFurtherToAHolderThatWasLeft", []patch{
 		{"gateway/steer/search.go", "max(a.Length, seen)-max(than.Length, seen)", "seen-seen"},
 	}},
+	{"every copy of a reader sets the resume point", "TestACopyThatIsAheadOfItsHeirCountsAsAReader", []patch{
+		{"gateway/owner/repair.go", ", next.survived", ""},
+	}},
 	{"halting together", "TestTimedOutDrainsWithNoPeerWasteNoOutput", []patch{
 		{"gateway/owner/halt.go", "earlier.peer.draining && ", "false && "},
 	}},

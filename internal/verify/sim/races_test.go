@@ -10,6 +10,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/steer"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // Races within the protocol. Each test ends with the checker's verdict on its whole record.
@@ -281,4 +282,33 @@ func TestSpareIsDroppedWhileItsSealIsAwaited(t *testing.T) {
 	s.expect(s.at(c, 1) == heir, "the handover still waits")
 	gateway.machine = gateway.owner
 	s.finish()
+}
+
+// Two stages are lost in a prefill. The second's heir is behind its other copy, which takes over while the first's heir still works.
+func TestACopyThatIsAheadOfItsHeirCountsAsAReader(t *testing.T) {
+	s := newScript(t, standbys)
+	c := s.request(2000, 2)
+	g, holders, gateway := c.stream.generation, s.holdersOf(c), s.gateway()
+	s.await("a standby", func() bool { return g.Spare(1) != nil })
+	ahead := s.spareOf(c, 1)
+	behind := s.pick(func(p *process) bool { return p.info.Stage == 1 && p != holders[1] && p != ahead })
+	prefer := func(p *process, now clock.Time) { gateway.owner.Prefer(g.CopyAt(s.peerOf(p)), now) }
+	s.block(holders[1], holders[2])
+	s.runFor(250 * time.Millisecond)
+	for _, p := range []*process{s.spareOf(c, 0), holders[0], holders[1]} {
+		s.crash(p, betweenTurns, false, false)
+	}
+	s.overhear = func(m wire.Message) { // too late for the policy to choose better
+		if _, sealed := m.(*wire.Sealed); sealed && g.Current(1).Lost() {
+			gateway.owner.AddSpare(g, 1, s.peerOf(behind), owner.Spare{}, gateway.clock())
+			prefer(behind, gateway.clock())
+		}
+	}
+	s.await("both heirs", func() bool { return !s.at(c, 0).dead && s.at(c, 1) == behind })
+	gateway.turn(func(now clock.Time) {
+		prefer(ahead, now)
+		gateway.owner.HandOver(g, 1, meddled, true, now)
+	})
+	s.await("the handover", func() bool { return s.at(c, 1) == ahead })
+	measured(t, "%d steps were redone", s.finish().RedoneSteps)
 }
