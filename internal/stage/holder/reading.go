@@ -39,7 +39,7 @@ func (h *Holder) connect(b *binding, now clock.Time) {
 // window is how many positions a binding's source may send ahead of what it has dealt with.
 func (h *Holder) window(b *binding) int {
 	if b.role == wire.Copying {
-		return max(4*h.config.Window/h.copyBytes, 4)
+		return max(4*h.config.Window/h.copyBytes, min(4*h.costs.Transfer, int(h.buffers()))/h.copyBytes, 4)
 	}
 	window := h.leastWindow()
 	if twoCalls := 2 * h.sliceSize(); twoCalls > window { // the next arrives while one runs

@@ -57,6 +57,8 @@ type Costs struct {
 	Bulk time.Duration
 	// Slice is the positions of prompts in one call, and BulkSlice that of a call which holds up no token.
 	Slice, BulkSlice int
+	// Piece is the bytes of a copy in one message, and Transfer those that the engine may move between two calls.
+	Piece, Transfer int
 }
 
 // Work is a kind of work that a binding has.
@@ -172,6 +174,9 @@ func (e Export) View() ExportView {
 		Awaited: b.yielding, CatchUp: f.catchUp, CaughtUp: f.caughtUp, Second: f.Next() < b.copied,
 	}
 }
+
+// IsCopy tells a copy from a save.
+func (e Export) IsCopy() bool { return e.feed != nil }
 
 // Mark points to a byte that stays with the export, for the scheduler's own use.
 func (e Export) Mark() *uint8 {

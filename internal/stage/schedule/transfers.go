@@ -20,6 +20,10 @@ const (
 	// pieceTime is how long a transfer may take, unless its fixed cost is more. If the engine turns slow, it
 	// still ends before it counts as stuck, so tokens go on while the rest is copied.
 	pieceTime = 10 * time.Millisecond
+	// A message has what the rate allows in burstTime, so that small frames never wait long behind it.
+	burstTime = 2 * time.Millisecond
+	// An export has what the rate allows in exportCalls calls of the engine. Its link takes no other meanwhile.
+	exportCalls = 4
 	// unknownTransfer stands for the time of a kind of transfer that has never been made. It fills a job.
 	unknownTransfer = time.Hour
 )
@@ -86,11 +90,22 @@ func (s *scheduler) Tick(now clock.Time) {
 	for s.grantAt() <= now {
 		s.rate.Spend(pace.Receiving, s.holder.Grant(s.grants.Pop().link), 0, now)
 	}
+	for s.pieceAt() <= now {
+		s.rate.Spend(pace.Sending, s.holder.SendPiece(now), 0, now)
+	}
 }
+
+// pieceAt is when the next piece of a large export is due.
+func (s *scheduler) pieceAt() clock.Time { return s.freeAt(pace.Sending, s.holder.HasPiece()) }
+
+// bytesIn is what the rate allows in some time.
+func (s *scheduler) bytesIn(d time.Duration) int { return int(s.rate.BytesPerSecond() * d.Seconds()) }
+
+func (s *scheduler) pieceBytes() int { return min(max(s.bytesIn(burstTime), s.window/8), s.window/2) }
 
 // QueueExport queues a save, or a copy whose standby has fallen far enough behind.
 func (s *scheduler) QueueExport(e holder.Export) {
-	v, piece := e.View(), s.transferLimit(&s.export)
+	v, piece := e.View(), s.transferLimit(&s.export, true)
 	if v.PromptLeft > 1 {
 		v.Lag = max(v.Lag, int(promptCopyTime/max(s.sizes.bulk, 1)))
 	}
@@ -175,8 +190,11 @@ func (s *scheduler) fillBackground(now clock.Time) {
 }
 
 func (s *scheduler) takesTransfers() bool {
-	return s.job.transferTime < max(sliceTime/4, s.run.call()/4)
+	return s.job.transferTime < s.transferTime()
 }
+
+// transferTime is how long transfers that no stream waits for may keep the engine between two calls.
+func (s *scheduler) transferTime() time.Duration { return max(sliceTime, s.run.call()) / 4 }
 
 // fillExports adds exports of at least some rank to the job.
 func (s *scheduler) fillExports(least uint8) {
@@ -188,8 +206,16 @@ func (s *scheduler) fillExports(least uint8) {
 		}
 		if *e.Mark() == rank {
 			*e.Mark() = notQueued
-			s.countTransfer(&s.export, s.holder.AddExport(e, s.transferLimit(&s.export)))
+			s.addExport(e, rank < awaitedRank)
 		}
+	}
+}
+
+func (s *scheduler) addExport(e holder.Export, paced bool) {
+	count := s.holder.AddExport(e, s.transferLimit(&s.export, paced))
+	s.countTransfer(&s.export, count)
+	if e.IsCopy() {
+		s.job.unsent += max(count-max(s.pieceBytes()/s.copyBytes, 1), 0)
 	}
 }
 
@@ -200,18 +226,18 @@ func (s *scheduler) addImport(b *holder.Binding, putOff bool) {
 		s.holder.Requeue(b)
 		return
 	}
-	count := s.holder.AddImport(b, s.transferLimit(&s.load))
+	count := s.holder.AddImport(b, s.transferLimit(&s.load, putOff))
 	s.countTransfer(&s.load, count)
 	s.job.rebuilds = s.job.rebuilds || count > 0 && !putOff
 }
 
 // transferLimit is the most positions in one export or import.
-func (s *scheduler) transferLimit(cost *costModel) int {
-	call := cost.call()
-	if s.backlog.exposed > pace.MuchExposed { // a copy may get only one piece between two long calls
-		call = max(call, s.run.call()/4)
+func (s *scheduler) transferLimit(cost *costModel, paced bool) int {
+	betweenCalls := int(s.run.call() / 4 / holder.ByteTime)
+	if paced {
+		betweenCalls = min(betweenCalls, s.bytesIn(exportCalls*s.run.call()))
 	}
-	most := min(max(s.window/8, int(call/holder.ByteTime)), holder.MaxTransferBytes) / s.copyBytes
+	most := max(s.pieceBytes(), min(int(cost.call()/holder.ByteTime), holder.MaxTransferBytes), betweenCalls) / s.copyBytes
 	least := 2
 	if cost == &s.load {
 		least = wire.ChunkPositions(s.spec)
@@ -252,6 +278,6 @@ func (s *scheduler) finishTransfers(job *job, took time.Duration, failed bool, n
 		s.shareCosts()
 	}
 	if job.background {
-		s.rate.Spend(job.lane, job.transferred*s.copyBytes, took, now) // so prompts get the engine in between
+		s.rate.Spend(job.lane, (job.transferred-job.unsent)*s.copyBytes, took, now) // so prompts get the engine in between
 	}
 }
