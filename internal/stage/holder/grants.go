@@ -11,9 +11,6 @@ import (
 // so never share a connection with tokens. Each link has a small window, which opens again only when
 // the receiver's scheduler says so.
 
-// windowPieces is how many pieces of a copy may be on their way.
-const windowPieces = 4
-
 // copyWindow is the bytes of copies that a link has carried, and that have not been granted again.
 type copyWindow struct {
 	sent, received int
@@ -32,7 +29,7 @@ func (h *Holder) halfWindow() int { return max(h.config.Window/4, 1) }
 
 // mayCopy reports whether a link's window is open. One piece may then overrun it.
 func (h *Holder) mayCopy(s *link.Session) bool {
-	return h.windowOf(s).sent < max(2*h.halfWindow(), windowPieces*h.costs.Piece)
+	return h.windowOf(s).sent < 2*h.halfWindow()
 }
 
 // received counts a copy, wanted or not, and offers a grant once half of the window is used.

@@ -24,10 +24,11 @@ var exportBuffers [bits.UintSize]sync.Pool
 
 // exportSize is how many of some positions a copy has the memory to export at once.
 func (h *Holder) exportSize(positions int) int {
-	return min(positions, max(int(h.buffers()-h.outgoing.bytes)/h.copyBytes, h.pieceSize()))
+	return min(positions, max(int(h.buffers()-h.outgoing.bytes)/h.copyBytes, h.PieceSize()))
 }
 
-func (h *Holder) pieceSize() int { return max(h.costs.Piece/h.copyBytes, 1) }
+// PieceSize is the most positions of a copy in one message.
+func (h *Holder) PieceSize() int { return max(h.config.Window/8/h.copyBytes, 1) }
 
 // lend gives a transfer a buffer that outlasts its job.
 func (o *outgoing) lend(t *transfer, size int) {
@@ -68,8 +69,8 @@ func (t *transfer) left() int { return t.start + t.count - t.feed.Next() }
 // sendPiece returns the bytes that it has sent, which are none if the link has no room.
 func (h *Holder) sendPiece(t *transfer, now clock.Time) int {
 	b, f := t.from, t.feed
-	count := min(t.left(), h.pieceSize())
-	if !b.yielding {
+	count, inFlights := min(t.left(), h.PieceSize()), h.onThinCable() && !b.yielding
+	if inFlights {
 		room := f.Link.Room()
 		if room == 0 {
 			return 0
@@ -83,13 +84,16 @@ func (h *Holder) sendPiece(t *transfer, now clock.Time) int {
 		h.copyPositions(payload, 0, t.bytes, f.Next()-t.start, count)
 	}
 	h.sendCopy(b, f, count, payload, t.all && last)
-	if b.copiedAt = now; !b.yielding {
+	if b.copiedAt = now; inFlights {
 		f.Link.SentBulk()
 	}
 	f.exporting = !last
 	h.pump(b)
 	return len(payload)
 }
+
+// onThinCable reports whether copies should go in a link's flights. On any other cable, those would only slow them.
+func (h *Holder) onThinCable() bool { return h.links.Crowding(h.tickedAt) > 0 }
 
 // isSending reports whether a link has yet to take all that was exported for it.
 func (h *Holder) isSending(s *link.Session) bool {
@@ -99,7 +103,8 @@ func (h *Holder) isSending(s *link.Session) bool {
 // nextPiece returns the index of an export whose link can take a piece, or -1.
 func (h *Holder) nextPiece() int {
 	return slices.IndexFunc(h.outgoing.exports, func(t transfer) bool {
-		return !t.feed.closed && h.mayCopy(t.feed.Link) && t.feed.Link.Room() > 0
+		full := h.onThinCable() && t.feed.Link.Room() == 0
+		return !t.feed.closed && h.mayCopy(t.feed.Link) && !full
 	})
 }
 

@@ -56,7 +56,7 @@ func lastInSum(bytes []byte) uint32 {
 
 // addTransfer gives a transfer its buffer, pins its bindings and adds it to the job.
 func (h *Holder) addTransfer(t transfer) []byte {
-	if t.feed != nil && t.count > h.pieceSize() {
+	if t.feed != nil && t.count > h.PieceSize() {
 		h.outgoing.lend(&t, t.count*h.copyBytes)
 	} else {
 		t.bytes = h.job.space(t.count * h.copyBytes)

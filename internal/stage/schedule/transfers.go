@@ -20,8 +20,6 @@ const (
 	// pieceTime is how long a transfer may take, unless its fixed cost is more. If the engine turns slow, it
 	// still ends before it counts as stuck, so tokens go on while the rest is copied.
 	pieceTime = 10 * time.Millisecond
-	// A message has what the rate allows in burstTime, so that small frames never wait long behind it.
-	burstTime = 2 * time.Millisecond
 	// An export has what the rate allows in exportCalls calls of the engine. Its link takes no other meanwhile.
 	exportCalls = 4
 	// unknownTransfer stands for the time of a kind of transfer that has never been made. It fills a job.
@@ -100,8 +98,6 @@ func (s *scheduler) pieceAt() clock.Time { return s.freeAt(pace.Sending, s.holde
 
 // bytesIn is what the rate allows in some time.
 func (s *scheduler) bytesIn(d time.Duration) int { return int(s.rate.BytesPerSecond() * d.Seconds()) }
-
-func (s *scheduler) pieceBytes() int { return min(max(s.bytesIn(burstTime), s.window/8), s.window/2) }
 
 // QueueExport queues a save, or a copy whose standby has fallen far enough behind.
 func (s *scheduler) QueueExport(e holder.Export) {
@@ -215,7 +211,7 @@ func (s *scheduler) addExport(e holder.Export, paced bool) {
 	count := s.holder.AddExport(e, s.transferLimit(&s.export, paced))
 	s.countTransfer(&s.export, count)
 	if e.IsCopy() {
-		s.job.unsent += max(count-max(s.pieceBytes()/s.copyBytes, 1), 0)
+		s.job.unsent += max(count-s.holder.PieceSize(), 0)
 	}
 }
 
@@ -237,7 +233,7 @@ func (s *scheduler) transferLimit(cost *costModel, paced bool) int {
 	if paced {
 		betweenCalls = min(betweenCalls, s.bytesIn(exportCalls*s.run.call()))
 	}
-	most := max(s.pieceBytes(), min(int(cost.call()/holder.ByteTime), holder.MaxTransferBytes), betweenCalls) / s.copyBytes
+	most := max(s.window/8, min(int(cost.call()/holder.ByteTime), holder.MaxTransferBytes), betweenCalls) / s.copyBytes
 	least := 2
 	if cost == &s.load {
 		least = wire.ChunkPositions(s.spec)

@@ -26,3 +26,25 @@ func TestALongPromptFillsADevicesCalls(t *testing.T) {
 	s.expect(took < perfect*12/10, "want at most a fifth more")
 	s.finish()
 }
+
+func TestCopiesOnAThinCableCauseNoFailover(t *testing.T) {
+	t.Parallel()
+	for _, mbit := range []int{2, 4, 10} {
+		failovers := 0
+		for run := range uint64(3) {
+			file := smallWorkload()
+			file.Seed, file.Duration = file.Seed+run, 40
+			file.Cluster.StateBytes, file.Cluster.Work, file.Cluster.Machines.Layout, file.Cluster.Machines.Mbit = 4096, 4000, "spread", mbit
+			file.Traffic[0].Streams, file.Traffic[0].Prompt, file.Traffic[0].CancelShare = 8, lengths{1000, 0, 1000}, 0
+			r := play(t, file, replayOptions{check: true})
+			end := r.sampleAt(file.Duration)
+			if failovers += end.failovers; end.copied == 0 {
+				t.Error("nothing was copied")
+			}
+			t.Log(mbit, end.failovers, end.copied)
+		}
+		if failovers > 0 {
+			t.Errorf("%d failovers with no fault, on %d Mbit/s", failovers, mbit)
+		}
+	}
+}
