@@ -110,6 +110,9 @@ type GatewayConfig struct {
 	Index int
 	// URL is where clients reach the gateway, for status to show and for other versions to pass its resumes to.
 	URL string
+	// Folder, if set, is where the gateway keeps a file locked, so that the next one there knows of its exit. If most
+	// gateways end at once with no such folder, processes that end with them come back under guests' names, for six hours.
+	Folder string
 	// MaxGenerations is the most that the gateway runs at once. Signed resumes may double it.
 	MaxGenerations int
 	Standby        Standby
@@ -132,7 +135,7 @@ type GatewayConfig struct {
 	// cached tokens of an unsigned cursor are whatever its client chose.
 	SignedResumesOnly bool
 
-	// The hooks may be nil. All but OnLookup, OnSearch and OnNews run one at a time, some 10 ms
+	// The hooks may be nil. All but OnLookup, OnSearch, OnNews and OnStatus run one at a time, some 10 ms
 	// after the fact, and may call the gateway. One that blocks holds up only the other hooks, whose calls
 	// are dropped once a million tokens or 65,536 other calls are waiting.
 
@@ -153,6 +156,8 @@ type GatewayConfig struct {
 	OnSearch func(id string) ([]Trace, error)
 	// OnNews answers another gateway's live page, which asks for what this one has seen. It runs with no lock held.
 	OnNews func(since string) ([]byte, error)
+	// OnStatus answers `baton status` while the directory does not. It runs with no lock held.
+	OnStatus func() ([]byte, error)
 
 	cellSize cells.Size // for tests
 }
@@ -200,6 +205,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		DeliveryWait: func() time.Duration { return time.Duration(g.deliveryWait.Load()) }, ReadDirectory: func() { go g.readDirectory() },
 		ClockStart: time.Duration(time.Now().UnixNano()) - clock.Now(),
 	})
+	p.juror = &node.JurorConfig{Host: p.config.Host, Zone: p.config.Zone, Folder: config.Folder}
 	p.info.Series = g.owner.Series()
 	if err := p.listen(gatewayMachine{g.owner, g}, g.answer); err != nil {
 		return nil, err
@@ -209,8 +215,8 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		g.hooks.finish()
 		p.finish()
 	})
-	if err = p.claim(ctx, config.Index, roster.GatewayName); err == nil {
-		err = g.watch(ctx)
+	if err = g.watch(ctx); err == nil { // first, since it may have to answer for the jury of its name's last holder
+		err = p.claim(ctx, config.Index, roster.GatewayName)
 	}
 	if err == nil {
 		err = g.followControls(ctx)
@@ -219,6 +225,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		g.Close()
 		return nil, err
 	}
+	p.node.Do(func(now clock.Time) { g.owner.Apply(nil, now) }) // its share depends on its name
 	g.awaitStages(ctx)
 	go g.publishOpinions()
 	return g, nil
@@ -243,12 +250,10 @@ func (g *Gateway) watch(ctx context.Context) error {
 	n := g.process.node
 	viewed, setViewed := context.WithCancel(n.Context())
 	defer setViewed()
-	go g.process.config.Directory.Watch(n.Context(), "", func(changes []directory.Change) {
-		n.Do(func(now clock.Time) {
-			g.owner.Apply(changes, now)
-			g.noteGateways(changes, now)
-			g.noteVersions(changes)
-		})
+	go n.Watch(n.Context(), "", func(changes []directory.Change, now clock.Time) {
+		g.owner.Apply(changes, now)
+		g.noteGateways(changes, now)
+		g.noteVersions(changes)
 		setViewed()
 	})
 	return g.process.await(ctx, viewed)
@@ -331,6 +336,11 @@ func (g *Gateway) Ready() (err error) {
 	g.process.node.Inspect(func(now clock.Time) { err = g.refusal(now) })
 	return err
 }
+
+// MayBeSplit reports whether this gateway, or some other process, may be running without the directory.
+// The two may then be unable to reach each other, and both serve. A server should end a resumable
+// stream whose client it cannot reach, since its resume could not take the work over.
+func (g *Gateway) MayBeSplit() bool { return g.process.node.MayBeSplit() }
 
 // NoteDeliveryWait tells the gateway how long tokens now wait for the server in front of it to send them,
 // not counting slow clients. While that stays long, the gateway takes on no more generations.

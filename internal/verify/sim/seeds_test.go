@@ -97,6 +97,8 @@ func TestSeeds(t *testing.T) {
 					run = runInCells
 				case *onlyMode == zonesMode.name:
 					run = runZones
+				case *onlyMode == juriesMode.name:
+					run = runJuries
 				case *onlyMode == flawsMode.name:
 					run = runFlaws
 				case *onlyMode != "" && modeOf(*firstSeed+i).name != *onlyMode:
