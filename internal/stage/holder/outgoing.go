@@ -52,7 +52,10 @@ func (h *Holder) finishCopy(t *transfer, now clock.Time) {
 	if t.feed.closed {
 		return
 	}
-	if h.sendPiece(t, now); t.left() > 0 {
+	if s := t.feed.Link; h.mayCopy(s) || !h.isNarrow(s) {
+		h.sendPiece(t, now)
+	}
+	if t.left() > 0 {
 		if t.lent == nil {
 			inScratch := t.bytes
 			h.outgoing.lend(t, len(inScratch))
@@ -66,16 +69,12 @@ func (h *Holder) finishCopy(t *transfer, now clock.Time) {
 // left is the positions of an export that have yet to be sent.
 func (t *transfer) left() int { return t.start + t.count - t.feed.Next() }
 
-// sendPiece returns the bytes that it has sent, which are none if the link has no room.
+// sendPiece returns the bytes that it has sent.
 func (h *Holder) sendPiece(t *transfer, now clock.Time) int {
 	b, f := t.from, t.feed
-	count, inFlights := min(t.left(), h.PieceSize()), h.onThinCable() && !b.yielding
-	if inFlights {
-		room := f.Link.Room()
-		if room == 0 {
-			return 0
-		}
-		count = min(count, (room-1)/h.copyBytes+1)
+	w, count := h.windowOf(f.Link), min(t.left(), h.PieceSize())
+	if !b.yielding {
+		count = min(count, max(w.size/2/h.copyBytes, 1))
 	}
 	payload, last := t.bytes, count == t.left()
 	if count < t.count {
@@ -84,16 +83,10 @@ func (h *Holder) sendPiece(t *transfer, now clock.Time) int {
 		h.copyPositions(payload, 0, t.bytes, f.Next()-t.start, count)
 	}
 	h.sendCopy(b, f, count, payload, t.all && last)
-	if b.copiedAt = now; inFlights {
-		f.Link.SentBulk()
-	}
-	f.exporting = !last
+	f.exporting, b.copiedAt = !last, now
 	h.pump(b)
 	return len(payload)
 }
-
-// onThinCable reports whether copies should go in a link's flights. On any other cable, those would only slow them.
-func (h *Holder) onThinCable() bool { return h.links.Crowding(h.tickedAt) > 0 }
 
 // isSending reports whether a link has yet to take all that was exported for it.
 func (h *Holder) isSending(s *link.Session) bool {
@@ -103,8 +96,7 @@ func (h *Holder) isSending(s *link.Session) bool {
 // nextPiece returns the index of an export whose link can take a piece, or -1.
 func (h *Holder) nextPiece() int {
 	return slices.IndexFunc(h.outgoing.exports, func(t transfer) bool {
-		full := h.onThinCable() && t.feed.Link.Room() == 0
-		return !t.feed.closed && h.mayCopy(t.feed.Link) && !full
+		return !t.feed.closed && h.mayCopy(t.feed.Link)
 	})
 }
 
