@@ -14,3 +14,6 @@ func inMemory(dir string) bool {
 
 // punchHole has no wrapper on macOS, so the file gives back only its end.
 func punchHole(*os.File, int64, int64) error { return errors.ErrUnsupported }
+
+// writeBack is left to the kernel on macOS.
+func writeBack(*os.File) error { return errors.ErrUnsupported }

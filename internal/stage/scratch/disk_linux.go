@@ -20,3 +20,10 @@ func punchHole(file *os.File, offset, bytes int64) error {
 		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, bytes)
 	})
 }
+
+// writeBack waits for the writes that it began before, and begins the rest. The pages stay in the cache.
+func writeBack(file *os.File) error {
+	return control(file, func(descriptor int) error {
+		return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+	})
+}

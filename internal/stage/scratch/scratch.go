@@ -17,6 +17,10 @@ import (
 // turnBytes is how much is moved before the process's one thread is offered to its sockets.
 const turnBytes = 256 << 10
 
+// maxDirty is how much the kernel may have yet to write. Left alone, it gathers gigabytes for 30 s and then
+// writes them at once, and whoever else syncs a file on that disk waits for seconds.
+const maxDirty = 8 << 20
+
 // File implements store.SharedDisk.
 type File struct {
 	file          *os.File
@@ -25,6 +29,7 @@ type File struct {
 	limit         atomic.Int64
 	reads, writes lane
 	written       chan struct{} // gets a value after a write
+	dirty         int           // bytes since the last writeBack; it belongs to the goroutine that writes
 
 	mu       sync.Mutex
 	answers  []func(now clock.Time) // of reads that have ended
@@ -118,6 +123,7 @@ func (f *File) Write(transfers []store.Transfer, done func(now clock.Time)) {
 			if refusal == nil {
 				_, t.Err = f.file.WriteAt(t.Bytes, t.Offset)
 			}
+			f.dirty += len(t.Bytes)
 			f.writes.count(len(t.Bytes))
 		}
 		select {
@@ -125,6 +131,10 @@ func (f *File) Write(transfers []store.Transfer, done func(now clock.Time)) {
 		default:
 		}
 		f.do(done)
+		if f.dirty >= maxDirty {
+			f.dirty = 0
+			_ = writeBack(f.file) // a chunk that did not reach the disk fails its checksum
+		}
 	})
 }
 
