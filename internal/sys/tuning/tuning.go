@@ -24,7 +24,7 @@ type Settings struct {
 // frame and moves the work between cores, which triples the cost of a cheap step. Nearly all of
 // the heap is state with no pointers, so collecting often is cheap and keeps memory tight. But each
 // collection also scans every link's stack, which a newcomer would do for every few prompts.
-var Stage = Settings{Threads: 1, GCPercent: 10, MinGarbage: 12 << 20}
+var Stage = Settings{Threads: 1, GCPercent: 10, MinGarbage: 6 << 20}
 
 // Member is for a member of the directory. etcd passes each message through several goroutines, and
 // Go wakes a spare thread at each pass. It applies writes on one, so more would not carry more holders.
