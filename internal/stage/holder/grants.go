@@ -13,7 +13,7 @@ import (
 
 const (
 	// A window starts at one part in narrowest of its full size, so that it does not overfill a thin cable.
-	narrowest = 16
+	narrowest = 32
 	// It doubles with each grant that has waited less than windowWait in the network, and halves at twice that.
 	windowWait = 30 * time.Millisecond
 )
@@ -62,6 +62,7 @@ func (h *Holder) resizeWindow(s *link.Session) {
 	w, full := h.windowOf(s), 2*h.halfWindow()
 	switch {
 	case s.QueuesOver(2 * windowWait):
+		s.NoteCrowded(w.size)
 		w.size = max(w.size/2, full/narrowest, 1)
 	case !s.QueuesOver(windowWait):
 		w.size = min(2*w.size, full)
