@@ -171,8 +171,6 @@ type Copy struct {
 	Data
 	// CaughtUp says that the source had nothing more.
 	CaughtUp bool
-	// AsksForGrant is for a [Grant] sooner than usual.
-	AsksForGrant bool
 	// Exposed is as in the source's latest [Report].
 	Exposed time.Duration
 	// Makers are those of the state, beside the sender.
@@ -185,7 +183,7 @@ func (*Copy) kind() uint8 { return kindCopy }
 func (m *Copy) fields(c *codec.Codec) {
 	m.Data.fields(c)
 	moved, doubted := len(m.Makers) > 0, len(m.Doubts) > 0
-	c.Flags(&m.CaughtUp, &moved, &doubted, &m.AsksForGrant)
+	c.Flags(&m.CaughtUp, &moved, &doubted)
 	if doubted {
 		codec.List(c, &m.Doubts, doubtFields)
 	}

@@ -100,15 +100,12 @@ func (h *Holder) sendCopy(b *binding, f *feed, count int, payload []byte, all bo
 	}
 	f.Skip(count)
 	payload = b.appendNotes(payload, m.From, f.Next())
-	m.AsksForGrant = h.countSent(f.Link, len(payload))
+	h.windowOf(f.Link).sent += len(payload)
 	f.caughtUp, b.copied = f.caughtUp || all, max(b.copied, f.Next())
 	h.coder.SendCopy(f.Link, m, payload)
 }
 
 func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clock.Time) error {
-	if m.AsksForGrant {
-		h.offerGrant(s, now)
-	}
 	payload, notes, err := cutNotes(payload, m.Count, h.copyBytes)
 	if err != nil {
 		return err

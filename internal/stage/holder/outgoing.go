@@ -52,10 +52,7 @@ func (h *Holder) finishCopy(t *transfer, now clock.Time) {
 	if t.feed.closed {
 		return
 	}
-	if s := t.feed.Link; h.mayCopy(s) || !h.isNarrow(s) {
-		h.sendPiece(t, now)
-	}
-	if t.left() > 0 {
+	if h.sendPiece(t, now); t.left() > 0 {
 		if t.lent == nil {
 			inScratch := t.bytes
 			h.outgoing.lend(t, len(inScratch))
@@ -72,10 +69,7 @@ func (t *transfer) left() int { return t.start + t.count - t.feed.Next() }
 // sendPiece returns the bytes that it has sent.
 func (h *Holder) sendPiece(t *transfer, now clock.Time) int {
 	b, f := t.from, t.feed
-	w, count := h.windowOf(f.Link), min(t.left(), h.PieceSize())
-	if !b.yielding {
-		count = min(count, max(w.size/2/h.copyBytes, 1))
-	}
+	count := min(t.left(), h.PieceSize())
 	payload, last := t.bytes, count == t.left()
 	if count < t.count {
 		h.outgoing.piece = slices.Grow(h.outgoing.piece[:0], count*h.copyBytes)

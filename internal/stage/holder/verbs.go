@@ -78,7 +78,7 @@ func (h *Holder) AddExport(e Export, most int) int {
 // Grant opens a link's window again, and returns by how many bytes. It needs no open job.
 func (h *Holder) Grant(s *link.Session) (bytes int) {
 	if w := h.copyWindows[s]; w != nil {
-		bytes, w.received, w.offered = w.received, 0, false
+		bytes, w.received = w.received, 0
 		h.coder.Send(s, &wire.Grant{Bytes: bytes})
 	}
 	return bytes

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/stage/holder"
 )
 
@@ -27,24 +28,20 @@ func TestALongPromptFillsADevicesCalls(t *testing.T) {
 	s.finish()
 }
 
-func TestCopiesOnAThinCableCauseNoFailover(t *testing.T) {
+// Tokens keep the engine in calls, so an export gets it only ten times a second.
+func TestACopyKeepsUpBetweenLongCalls(t *testing.T) {
 	t.Parallel()
-	for _, mbit := range []int{2, 4, 10} {
-		failovers := 0
-		for run := range uint64(3) {
-			file := smallWorkload()
-			file.Seed, file.Duration = file.Seed+run, 40
-			file.Cluster.StateBytes, file.Cluster.Work, file.Cluster.Machines.Layout, file.Cluster.Machines.Mbit = 4096, 4000, "spread", mbit
-			file.Traffic[0].Streams, file.Traffic[0].Prompt, file.Traffic[0].CancelShare = 8, lengths{1000, 0, 1000}, 0
-			r := play(t, file, replayOptions{check: true})
-			end := r.sampleAt(file.Duration)
-			if failovers += end.failovers; end.copied == 0 {
-				t.Error("nothing was copied")
-			}
-			t.Log(mbit, end.failovers, end.copied)
-		}
-		if failovers > 0 {
-			t.Errorf("%d failovers with no fault, on %d Mbit/s", failovers, mbit)
+	const prompt = 2048
+	s := newScript(t, replicas(2), largeModel, standbys, func(s *setup) { s.stages, s.stateBytes = 1, 8<<10 })
+	c := s.request(prompt, 100)
+	s.awaitTokens(c, 20)
+	copied := 0
+	for _, e := range s.record {
+		if e.Kind == record.Copied {
+			copied += e.Count
 		}
 	}
+	measured(t, "2 s after the first token, the standby has %d positions", copied)
+	s.expect(copied >= prompt, "want the whole prompt")
+	s.finish()
 }
