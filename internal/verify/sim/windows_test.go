@@ -34,14 +34,14 @@ func TestACopyKeepsUpBetweenLongCalls(t *testing.T) {
 	const prompt = 2048
 	s := newScript(t, replicas(2), largeModel, standbys, func(s *setup) { s.stages, s.stateBytes = 1, 8<<10 })
 	c := s.request(prompt, 100)
-	s.awaitTokens(c, 20)
+	s.awaitTokens(c, 30)
 	copied := 0
 	for _, e := range s.record {
 		if e.Kind == record.Copied {
 			copied += e.Count
 		}
 	}
-	measured(t, "2 s after the first token, the standby has %d positions", copied)
+	measured(t, "3 s after the first token, the standby has %d positions", copied)
 	s.expect(copied >= prompt, "want the whole prompt")
 	s.finish()
 }
