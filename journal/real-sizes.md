@@ -1,0 +1,71 @@
+# Calls, windows and copies at a real model's sizes
+
+With 16 KiB of activation for each position, constants that suited small messages left a device mostly idle. Figures are from real
+processes on loopback, unless they say "simulated". "Quiet" means 32 cores that ran nothing else. The rest had four cores of a busy host.
+
+## A long prompt's first token
+
+`bench/first-token.sh` sends 32,768 positions through four stages whose calls take 100 ms and 2,048 positions. The fake model adds
+about 25 ms to a full call, so a perfect pipeline needs 19 such calls, or 2.35 s. An 8 MiB window and a 16 MiB call left about 300
+positions in each, and even 8,192 positions took 4.0 s.
+
+| Each adds to the one above | Seconds | A new cluster's first prompt |
+| --- | --: | --: |
+| Calls of up to a sixteenth of the memory, and a window of two calls | 3.2 to 3.5 | 4.7 |
+| Credit after every call, and a wait for a call's inputs | 2.9 to 3.0 | 3.8 |
+| Outputs are copied and summed a block at a time | 2.8 | 3.7 |
+| The result, quiet | 2.84 to 2.88 | 3.7 |
+| The same with 8 KiB of state | 3.13 to 3.24 | 5.3 |
+
+That is 1.21 times the limit. A first prompt also pays for calls that grow from 4 positions, and for fresh pages.
+
+- **Inputs need no memory of their own.** A prompt claims its state and its outputs when it starts, and each input is freed when its
+  output is made. So the window is the unused part of that claim. Only where inputs are larger, as at the last stage, do bindings
+  share a quarter of the free memory. One pool of credit for the stage was not built: credit cannot be taken back from a prompt that
+  waits at an earlier stage.
+- **Credit came in steps of half the window,** so every second call was half empty.
+- **A stage began a call with the first 16 inputs that arrived,** and the other 2,032 then waited 100 ms. A lone prompt now waits for
+  up to half a call. Tokens never wait for that.
+- **A first call sized by the warm-up** (in 5a56780) was part of the second and third rows. It saves two calls once in a process's
+  life, and was removed.
+- **Inputs arrive and are summed during the call before.** Gathering them and storing the outputs still take about 12 ms between two
+  calls. Doing that beside the engine too would gain at most 8%, and was not built.
+
+## Copies between long calls
+
+An export gets the engine only between two calls, and it was one message of 64 KiB. A standby behind 100 ms calls so got 80 positions a
+second. An export now has what the rate allows in four calls, and goes out in pieces of 64 KiB while the next calls run. Imports and a
+standby's credit grow likewise. Simulated, 2 s after a first token the standby has 1,797 of 2,048 positions, against 266.
+
+| Tried | Result | Kept |
+| --- | --- | --- |
+| Pieces and windows that grow with the rate, up to four times (89e449c) | 0.371 GB for each second of stages' CPU, against 0.377. Simulated, the loss of two machines cost 1,961 ms, against 1,215 | No |
+| Copies go in a link's flights, as activations do (the same commit) | Simulated false failovers at 2, 4 and 10 Mbit/s fell from 56, 21 and 1 to 1, 0 and 0. But on a path of 40 ms with jitter, one prompt's copy was not done in a minute | No |
+| Flights only on a cable that is known to be thin (102fce4) | 65, 9 and 1 | No |
+| A window that starts at 16 KiB and halves while the network queues | 47, 4 and 2 | No |
+| One of 8 KiB, whose halving also warns the gateways | 32, 0 and 0. Such a warning slows the finding of a freeze, and any busy network could raise it | No |
+
+So `thin-cable-redoes-steps` stays. Flights are the best lead, once jitter cannot pass for a thin cable.
+
+## The cost of a byte
+
+With 8 KiB activations, 8 KiB of state and every stream copied, stages move 0.55 GB for each second of CPU outside the model. The aim
+was 1.75, and nothing here raised it. The kernel's sending, receiving and polling alone are 27% of the stages' CPU, which is 1.4 GB/s. The
+copies in user space are 2 to 4% each: into the link, into a chunk, out of it, into the log, and the engine's export and import. So
+removing them all would not meet the aim with TCP.
+
+Direct I/O for the store was measured with `dd`, in writes of one chunk. It took 0.35 s of CPU for 811 MB, against 0.37 s. It wrote
+0.69 GB/s against 2.2, and read 0.87 against 7.1. A failover waits for those reads, so it was not built.
+
+Fresh pages were 45% of the stages' CPU in one run of `real-bytes`. A GiB of small pages cost 0.6 s. Huge pages cost 2.6 s the first
+time and 0.06 s the second, probably as the host first had to back them. They were left out for that.
+
+## TLS
+
+Package `tls` read with ordinary system calls, which wake the runtime's monitor thread, and wrote each record by itself. Its socket now
+reads by raw calls, reads ahead while there is a backlog, and writes a send's records together. Whole records are encrypted with no copy first.
+
+| 20 stages and 600 streams, two runs | Plain, seconds of stages' CPU | With TLS | Added |
+| --- | --: | --: | --: |
+| Before | 7.04; 7.67 | 10.42; 12.07 | 48%; 57% |
+| After | 6.93; 6.45 | 7.03; 7.02 | 1%; 9% |
