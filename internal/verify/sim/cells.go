@@ -58,12 +58,13 @@ func divide(s *setup, random *rand.Rand) {
 	s.cellSize = cells.Size{Stages: peers * s.stages, Peers: peers, Gateways: gateways, Machine: oneOf(random, 0, s.stages)}
 }
 
-// cellsReached is how many cells a client's tries can have got into, before any had failed. Each bounds its own losses.
+// cellsReached is how many cells have run a client's tries. Each bounds its own losses.
 func (c *client) cellsReached() int {
-	if c.world.cellSize == (cells.Size{}) {
-		return 1
+	reached := map[int]bool{}
+	for _, generation := range c.generations {
+		reached[c.world.cellOf[generation]] = true
 	}
-	return max(len(c.generations), 1)
+	return max(len(reached), 1)
 }
 
 // resultsLimit is how long a stage may keep an ended stream's results. A relayed one's wait for a front that may be frozen.
@@ -83,4 +84,26 @@ func (w *world) lostToChecks() (count int) {
 		}
 	}
 	return count
+}
+
+// publishDeal puts a gateway's division of the fleet in its record, within half a second as a real one does.
+func (p *process) publishDeal() {
+	if p.info.Deal == p.owner.Deal() {
+		return
+	}
+	p.info.Deal = p.owner.Deal()
+	w := p.world
+	var publish func()
+	publish = func() {
+		switch l := p.lease; {
+		case p.dead:
+		case l == nil || p.paused || !w.directory.reachable(p):
+			w.after(renewEvery, publish)
+		default:
+			l.Meta = p.info.Encode()
+			l.version++
+			w.directory.changed()
+		}
+	}
+	w.after(renewEvery, publish)
 }

@@ -11,6 +11,8 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 const cellsMode = "cells"
@@ -138,6 +140,34 @@ func TestFrontDoesNotResumeAStreamThatItsClientHas(t *testing.T) {
 	c.connect()
 	s.finishSmoothly()
 	s.expect(len(c.generations) == 3, "the completion has had %d generations", len(c.generations))
+}
+
+// The newcomer has never heard of the replicas that the others still count.
+func TestResumeFindsMovedStateThoughGatewaysDisagreeOnCells(t *testing.T) {
+	for run := range 18 {
+		t.Run(fmt.Sprint(run), func(t *testing.T) {
+			s := newCells(t, func(s *setup) {
+				s.replicas, s.gateways, s.cellSize = 24, 6, cells.Size{Stages: 1, Peers: 4, Gateways: 1}
+			})
+			for _, p := range s.stagesWhere(func(p *process) bool { return p.info.Replica%6 == run/6 }) {
+				p.die(false)
+			}
+			s.runFor(5 * time.Second)
+			old, newcomer := s.gatewaysOf(run%6 + 1)[0], s.startGateway(6)
+			s.runFor(40 * time.Second)
+			c := s.streamingVia(old, 100)
+			s.at(c, 1).die(false)
+			c.hangUp(time.Second)
+			s.runFor(800 * time.Millisecond)
+			// The newcomer runs the resume itself, as when the state seems to be in its own cell.
+			request := c.request
+			c.stream = &stream{client: c, ticket: ticket{gateway: newcomer}}
+			c.stream.sink, request.Resumed = c.stream, true
+			newcomer.turn(func(now clock.Time) { c.stream.Answered(c.stream.StartHere(&request, now)) })
+			redone := s.finish().RedoneSteps
+			s.expect(redone <= 1, "%d steps were redone after one kill", redone)
+		})
+	}
 }
 
 func TestResumeFindsItsStateWithNoGatewayOfThatCell(t *testing.T) {
@@ -291,10 +321,16 @@ func TestSlowCellDoesNotDelayTheOthersRequests(t *testing.T) {
 }
 
 func TestRetriesOfABadRequestHarmNoOtherCell(t *testing.T) {
+	t.Run("crashes", func(t *testing.T) { retryInOtherCells(t, crashes, owner.ErrPoisonous) })
+	t.Run("exits", func(t *testing.T) { retryInOtherCells(t, exits, placement.ErrOverloaded) })
+}
+
+func retryInOtherCells(t *testing.T, effect effect, refusal error) {
+	t.Helper()
 	s := newCells(t, func(s *setup) { s.replicas, s.cellSize.Peers = 18, 6 })
 	bad := s.newClient(0, 50, 5)
 	bad.via = s.gatewaysOf(1)[0]
-	s.poison(bad, 1, 20, exits)
+	s.poison(bad, 1, 20, effect)
 	s.awaitClients()
 	s.runFor(time.Second)
 	before := s.exits
@@ -302,7 +338,7 @@ func TestRetriesOfABadRequestHarmNoOtherCell(t *testing.T) {
 		retry := s.send(0, owner.Request{Prompt: bad.request.Prompt, MaxTokens: 5, Sampling: bad.request.Sampling})
 		retry.via, retry.refusals = p, maxRefusals
 		s.awaitClients()
-		s.expect(errors.Is(retry.err, owner.ErrPoisonous), "its retry at %v ended with %v", p, retry.err)
+		s.expect(errors.Is(retry.err, refusal), "its retry at %v ended with %v", p, retry.err)
 	}
 	s.expect(before > 0 && s.exits == before, "it ended %d processes, and its retries %d", before, s.exits-before)
 }
