@@ -60,6 +60,44 @@ Direct I/O for the store was measured with `dd`, in writes of one chunk. It took
 Fresh pages were 45% of the stages' CPU in one run of `real-bytes`. A GiB of small pages cost 0.6 s. Huge pages cost 2.6 s the first
 time and 0.06 s the second, probably as the host first had to back them. They were left out for that.
 
+## The store's write-back
+
+Once saves and copies kept up, every stream of `real-bytes` waited 1.1 to 2.6 s from about 40 s on, in three quiet runs. The likely cause
+is that the kernel gathers the store's writes for 30 s and then writes them at once, on the disk that the directory syncs to. The store now
+starts writing back after every 8 MiB, and the pages stay in the cache. In one run, the p99 wait of the last 20 s was then 317 to 361 ms. One
+wait of 2.0 s remained, and the logs show that the directory was still held up. In `peak`, unwritten pages fell from 4.2 GB to 0.7.
+The price is that a short-lived chunk now reaches the disk, and that the store can take no more than the disk writes.
+
+## `real-bytes` misses its goals
+
+These are single quiet runs on two seeds, in ms. Larger calls make running streams wait, so one row gives prompts half of a call's fixed cost in place of all.
+
+| | First token, p50 | p99 | Extra wait, p50 | p99 | Kill | Freeze | Move |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| Goal | | 1,500 | | 300 | 450 | 600 | 400 |
+| Before | 1,791 | 13,193 | 136 | 526 | 877 | 1,232 | 319 |
+| Calls, windows and exports | 683 | 2,777 | 37 | 1,205 | 390 | 712 | 2,593 |
+| And half the slice | 692 | 2,194 | 46 | 1,230 | 375 | 459 | 2,191 |
+| And write-back | 833 | 2,923 | 68 | 336 | 426 | 611 | 1,983 |
+| Half the slice, with no disk and no cached prefixes | 712 | 1,824 | 48 | 331 | 355 | 443 | 348 |
+| Simulated, with the full slice | 473 | 939 | 98 | 201 | 392 | 456 | 236 |
+
+Before the disk stalled, the p99 wait of each 10 s was 320 to 418 ms with the full slice, and 278 to 307 with half. The full slice stays,
+since half would cost a busy device a third of its prompts on paper, and neither meets the goals. The full slice with write-back was not run.
+The run with no disk refused 10 requests. The simulator charges nothing for fresh pages or a shared disk. `GOGC=100`, to keep pages, gained nothing.
+
+## A long stream's second copy
+
+Simulated on two new seeds of `long-context`, it copies 49 and 80% more positions, or about 23 MB/s for the whole fleet. Steps a second,
+waits and first tokens differ by no more than between seeds. It turns a rebuild of 7 s into a failover, so it stays.
+
+## `peak`'s memory
+
+A stage could gather 12 MiB of garbage however small its heap, which is up to 1.9 GiB for 160 stages. It may now gather 6, or a tenth of
+its heap. One pair of runs on a disturbed host took 20.1 GiB against the release's 21.1, 468 µs a step against 497, and had a worst wait of
+503 ms against 526. Quiet runs take about 14.5 GiB. The difference is probably standbys that are loaded once engines seem slow, so this pair
+does not show that the goal of 14 is met.
+
 ## TLS
 
 Package `tls` read with ordinary system calls, which wake the runtime's monitor thread, and wrote each record by itself. Its socket now

@@ -57,8 +57,6 @@ type Costs struct {
 	Bulk time.Duration
 	// Slice is the positions of prompts in one call, and BulkSlice that of a call which holds up no token.
 	Slice, BulkSlice int
-	// Transfer is the bytes of state that the engine may move between two calls.
-	Transfer int
 }
 
 // Work is a kind of work that a binding has.

@@ -162,7 +162,6 @@ func (s *scheduler) shareCosts() {
 	s.holder.SetCosts(holder.Costs{
 		Run: s.run.Cost, Export: s.export.Cost, Import: s.load.Cost,
 		Bulk: s.sizes.bulk, Slice: s.sizes.slice, BulkSlice: s.sizes.bulkSlice,
-		Transfer: int(max(s.transferTime(), s.holder.Config().WarmUpCall/4) / holder.ByteTime),
 	})
 }
 

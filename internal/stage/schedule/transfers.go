@@ -186,11 +186,8 @@ func (s *scheduler) fillBackground(now clock.Time) {
 }
 
 func (s *scheduler) takesTransfers() bool {
-	return s.job.transferTime < s.transferTime()
+	return s.job.transferTime < max(sliceTime/4, s.run.call()/4)
 }
-
-// transferTime is how long transfers that no stream waits for may keep the engine between two calls.
-func (s *scheduler) transferTime() time.Duration { return max(sliceTime, s.run.call()) / 4 }
 
 // fillExports adds exports of at least some rank to the job.
 func (s *scheduler) fillExports(least uint8) {
