@@ -72,7 +72,11 @@ func (g *background) backgroundAt() clock.Time {
 
 // grantAt is when the next grant is due. A holder takes no copies while streams wait for its rebuilds.
 func (s *scheduler) grantAt() clock.Time {
-	return s.freeAt(pace.Receiving, s.grants.Len() > 0 && !s.job.rebuilds && (s.rebuilds.Len() == 0 || isResumedPrompt(new(s.rebuilds.First().View()))))
+	return s.freeAt(pace.Receiving, s.grants.Len() > 0 && !s.isRepairing())
+}
+
+func (s *scheduler) isRepairing() bool {
+	return s.job.rebuilds || s.rebuilds.Len() > 0 && !isResumedPrompt(new(s.rebuilds.First().View()))
 }
 
 // grantWait is as in wire.Report.
@@ -93,8 +97,10 @@ func (s *scheduler) Tick(now clock.Time) {
 	}
 }
 
-// pieceAt is when the next piece of a large export is due.
-func (s *scheduler) pieceAt() clock.Time { return s.freeAt(pace.Sending, s.holder.HasPiece()) }
+// pieceAt is when the next piece of a large export is due. Repairs go first, as they do before a small one.
+func (s *scheduler) pieceAt() clock.Time {
+	return s.freeAt(pace.Sending, s.holder.HasPiece() && !s.isRepairing())
+}
 
 // bytesIn is what the rate allows in some time.
 func (s *scheduler) bytesIn(d time.Duration) int { return int(s.rate.BytesPerSecond() * d.Seconds()) }
@@ -226,7 +232,10 @@ func (s *scheduler) addImport(b *holder.Binding, putOff bool) {
 
 // transferLimit is the most positions in one export or import.
 func (s *scheduler) transferLimit(cost *costModel, paced bool) int {
-	betweenCalls := int(s.run.call() / 4 / holder.ByteTime)
+	betweenCalls := 0
+	if s.sizes.mixed { // otherwise calls are short, and the next chance comes soon
+		betweenCalls = int(s.run.call() / 4 / holder.ByteTime)
+	}
 	if paced {
 		betweenCalls = min(betweenCalls, s.bytesIn(exportCalls*s.run.call()))
 	}
