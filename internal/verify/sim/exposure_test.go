@@ -321,7 +321,7 @@ func TestAStandbyThatCannotBeReplacedHoldsNoDrainOpen(t *testing.T) {
 // Either copy would take over 4 minutes. The slower gains less than wire.SecuredEvery in 15 s, so it shows no progress.
 func TestASlowCopyHoldsADrainOpenOnlySoLong(t *testing.T) {
 	for exportPace, want := range map[time.Duration]time.Duration{75 * time.Millisecond: 15 * time.Second, 50 * time.Millisecond: 4 * time.Minute} {
-		s := costly(t, replicas(3), func(s *setup) { s.stages, s.stateBytes, s.keepTurns, s.window, s.disks = 1, 16384, 0, 8192, false }) // so no second copy
+		s := costly(t, replicas(3), func(s *setup) { s.stages, s.stateBytes, s.keepTurns, s.window = 1, 16384, 0, 8192 })
 		c := s.request(longHistory, 5500)
 		s.awaitTokens(c, 50)
 		leaving, engine := s.spareOf(c, 0), &s.at(c, 0).engine
