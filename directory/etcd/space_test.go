@@ -203,6 +203,35 @@ func TestAClaimMakesRoomIfNobodyElseDoes(t *testing.T) {
 	b.claim(b.open(etcd.Config{Endpoints: endpoints}), "a")
 }
 
+// A gateway watches before it claims, and a full etcd 3.4 refuses even a transaction that only reads.
+func TestAWatchMakesRoomIfNobodyElseDoes(t *testing.T) {
+	t.Parallel()
+	var full atomic.Bool
+	refuseReads := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
+		switch request.(type) {
+		case *pb.DefragmentRequest:
+			full.Store(false)
+		case *pb.TxnRequest:
+			if full.Load() {
+				return nil, rpctypes.ErrGRPCNoSpace
+			}
+		}
+		return serve(ctx, request)
+	}
+	b, endpoints := ownEtcd(t, smallQuota, func(cfg *embed.Config) {
+		cfg.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(refuseReads)}
+	})
+	b.fill(b.store(endpoints[0]), func(int) string { return "theirs" })
+	full.Store(true)
+
+	ctx, listed := context.WithTimeout(t.Context(), 30*time.Second)
+	defer listed()
+	b.open(etcd.Config{Endpoints: endpoints}).Watch(ctx, "", func([]directory.Change) { listed() })
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		t.Fatal("the watch got no listing in 30 s")
+	}
+}
+
 // rolesChanging fails its first transaction as etcd does just after a change of roles.
 type rolesChanging struct {
 	tap

@@ -49,12 +49,12 @@ func (u *upkeep) run(ctx context.Context) {
 	}
 }
 
-// rescueIfStuck is for a claim, which a full store keeps waiting while no reaper may be running.
-// It gives any reaper the time to do it first.
+// rescueIfStuck is for a claim or a watch's first listing, which a full store keeps waiting while no
+// reaper may be running. It gives any reaper the time to do it first.
 func (u *upkeep) rescueIfStuck(ctx context.Context) {
 	for sleep(ctx, shortHistory+jitter(standbyInterval)) {
 		if status, err := u.status(ctx); err == nil && hasSpaceAlarm(status) {
-			u.rescuer.try(u.dir.closed, u.dir, status.Header.Revision) // the claim may be given up meanwhile
+			u.rescuer.try(u.dir.closed, u.dir, status.Header.Revision) // the call may be given up meanwhile
 		}
 	}
 }

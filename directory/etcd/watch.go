@@ -53,6 +53,9 @@ func (d *Directory) Watch(ctx context.Context, prefix string, apply func([]direc
 	defer cancel()
 	w := &watch{dir: d, prefix: prefix, apply: apply}
 	startReaper := sync.OnceFunc(func() { go d.RunReaper(ctx) })
+	untilListed, listed := context.WithCancel(ctx)
+	defer listed()
+	go (&upkeep{dir: d}).rescueIfStuck(untilListed)
 	complained, timeout := false, readTimeout
 	for ctx.Err() == nil {
 		began := time.Now()
@@ -76,6 +79,7 @@ func (d *Directory) Watch(ctx context.Context, prefix string, apply func([]direc
 			sleep(ctx, jitter(patience))
 			continue
 		}
+		listed()
 		complained, timeout = false, readTimeout
 		if !d.membersReap() {
 			startReaper()
