@@ -166,9 +166,14 @@ func (s *setup) reference(prompt []model.Token, count int, seed uint32) []model.
 	return tokens
 }
 
+func (e *engine) runsMadeUpInput() bool {
+	job := e.process.job
+	return job == nil || job.Empty() || job.Vetting()
+}
+
 func (e *engine) NewState(sampling model.Sampling) model.State {
 	counter := &e.open
-	if job := e.process.job; job == nil || job.Empty() || job.Vetting() {
+	if e.runsMadeUpInput() {
 		counter = &e.madeUp
 	}
 	if *counter++; e.madeUp > 2 {
