@@ -70,7 +70,7 @@ var memoryMutants = []policyMutant{
 	{"no step until all stages are back", "TestGenerationsThatDoNotFitKeepThePromise", []patch{
 		{"gateway/owner/preemption.go", "if g.in.Cursor < g.left.passed {", "if false {"},
 	}},
-	{"small streams stop passing a large one", "TestGenerationsThatDoNotFitKeepThePromise", []patch{
+	{"small streams stop passing a large one", "TestSmallRequestsDoNotKeepPassingALargeOne", []patch{
 		{"stage/holder/preemption.go", "m.overdue == nil &&", "false &&"},
 	}},
 	{"a wait outlasts a preemption", "TestAHolderThatIsCutOffGetsNoWorkForItsRoom", []patch{
