@@ -13,6 +13,7 @@ import (
 // These tests are about losses that are no request's doing, and about bad requests in their midst.
 
 func TestAKillASecondBarsNoPopularPrompt(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		s := newSeededScript(t, seed, replicas(6), slowCalls, func(s *setup) {
 			s.stages, s.standby, s.stateIgnoresSampling, s.vouches = 2, placement.ByBudget, true, seed%3 > 0
@@ -38,6 +39,7 @@ func TestAKillASecondBarsNoPopularPrompt(t *testing.T) {
 }
 
 func TestSixLostReplicasEndNoRequest(t *testing.T) {
+	t.Parallel()
 	failed := 0
 	for seed := range uint64(200) {
 		s := newSeededScript(t, seed, replicas(8), func(s *setup) {
@@ -66,6 +68,7 @@ func TestErrorsThatNoOnePositionExplainsEndNoRequest(t *testing.T) {
 	s.await("four failed calls", func() bool { return c.done || s.failedCalls[c.seed()] == maxRepeats })
 	setPicky(false)
 	measured(t, "%d calls have failed", s.failedCalls[c.seed()])
+	s.expect(s.failedCalls[c.seed()] == maxRepeats, "want %d", maxRepeats)
 	s.finish()
 }
 
@@ -137,6 +140,7 @@ func TestCopiesThatPassDoNotExcuseABadSeed(t *testing.T) {
 }
 
 func TestAPromptThatEndsEnginesOneCallLateHasEightTries(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		s := newSeededScript(t, seed, replicas(14), oneStage, func(s *setup) {
 			s.gateways, s.cost, s.maxPositions, s.stepDelay, s.device.callCost = 1, 100*time.Microsecond, 4000, 0, 10*time.Millisecond
@@ -199,6 +203,7 @@ func packed(s *setup) { s.stages, s.ownHosts, s.device.callCost = 2, true, 20*ti
 
 // Every lost process has run the stream.
 func TestSevenLostMachinesEndNoRequest(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(60) {
 		s := newSeededScript(t, seed, replicas(10), packed, func(s *setup) { s.stages, s.vouches = 2+int(seed/2%2), seed%5 > 0 })
 		c := s.request(200, 200)
@@ -223,4 +228,50 @@ func TestARequestThatEndsWholeMachinesIsPaused(t *testing.T) {
 	}
 	measured(t, "it ended %d machines", lost)
 	s.expect(lost <= maxCasualties+1 && c.refused, "with its retries it ended %d machines, and then with: %v", lost, c.err)
+}
+
+func TestKillsOfOthersGiveABadRequestNoMoreTries(t *testing.T) {
+	s := newScript(t, replicas(12))
+	bystander := s.streaming(20)
+	for _, stage := range []int{1, 2} {
+		s.kill(s.at(bystander, stage))
+		s.awaitTokens(bystander, 3)
+	}
+	c := s.newClient(0, 20, 20)
+	s.poison(c, 0, 5, exits)
+	s.awaitClients()
+	s.expect(s.exits <= maxRepeats && errors.Is(c.err, owner.ErrModel), "it ended %d processes, and then with: %v", s.exits, c.err)
+	s.runFor(30 * time.Second)
+	for range 2 {
+		c = s.retry(c, c.request.Sampling.Seed)
+		s.awaitClients()
+	}
+	s.expect(s.exits <= maxRepeats+1 && c.refused, "with its retries it ended %d processes, and then with: %v", s.exits, c.err)
+	s.expect(bystander.err == nil, "the bystander ended with: %v", bystander.err)
+}
+
+func TestABadExportGivesABadPromptNoMoreTries(t *testing.T) {
+	for seed := range uint64(5) {
+		s := newSeededScript(t, seed, replicas(14), slowRestarts, oneStage, standbys)
+		export := s.poison(s.newClient(0, 20, 300), 0, 5, exits)
+		export.task = exporting
+		s.await("four exits in exports", func() bool { return s.exits == maxRepeats })
+		prompt := s.poison(s.newClient(5*time.Second, 20, 20), 0, 5, exits)
+		s.verdict()
+		s.expect(export.strikes <= maxRepeats+2 && prompt.strikes <= maxRepeats, "seed %d: they ended %d and %d processes", seed, export.strikes, prompt.strikes)
+	}
+}
+
+// An engine reads the sampling when it makes a state, also if what it then computes does not depend on that.
+func TestCopiesThatPassDoNotExcuseSamplingThatEndsAFirstCall(t *testing.T) {
+	for effect, ending := range map[effect]error{exits: owner.ErrModel, crashes: owner.ErrPoisonous} {
+		s := newScript(t, replicas(10), slowRestarts, oneStage, func(s *setup) { s.stateIgnoresSampling, s.device.limits.Positions = true, 64 })
+		good := s.request(400, 900)
+		s.awaitTokens(good, 1)
+		bad := s.retry(good, good.request.Sampling.Seed+1)
+		s.poison(bad, 0, 0, effect).seed = bad.seed()
+		s.verdict()
+		s.expect(s.exits <= s.casualtyLimit() && errors.Is(bad.err, ending), "it ended %d processes, and then with: %v", s.exits, bad.err)
+		s.expect(good.err == nil, "the other stream ended with: %v", good.err)
+	}
 }
