@@ -56,8 +56,8 @@ func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
 	if awaitsNews || s.awaitsAnswers(pending, now) {
 		return true
 	}
-	s.endSearch(g)
 	found := pending.found()
+	s.endSearch(g)
 	if len(found) == 0 {
 		s.Settle(g)
 		return false
@@ -76,11 +76,20 @@ func (pending *search) found() map[int]*owner.Peer {
 		found[stage] = pending.best[stage].at
 	}
 	for stage, best := range pending.best {
-		if !g.Seeks(stage) && isBetter(g, best.Answer, wire.Answer{Role: wire.Current, Length: g.Results(stage)}) {
+		if pending.knowsResults(stage) && isBetter(g, best.Answer, wire.Answer{Role: wire.Current, Length: g.Results(stage)}) {
 			found[stage] = best.at
 		}
 	}
 	return found
+}
+
+// knowsResults reports whether a stage's present holder has told what it has. An heir with nothing only answers the question.
+func (pending *search) knowsResults(stage int) bool {
+	g, asked := pending.generation, pending.asked[stage]
+	if !g.Seeks(stage) {
+		return true
+	}
+	return g.Routed() && asked != nil && listingOf(g.Current(stage).Peer()).answered >= asked.number
 }
 
 // isBetter goes first by the steps that an answer spares a resume. A copy may spare more than a holder that was given up earlier.

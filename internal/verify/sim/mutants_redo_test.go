@@ -29,6 +29,9 @@ var redoMutants = []policyMutant{
 	{"every copy of a reader sets the resume point", "TestACopyThatIsAheadOfItsHeirCountsAsAReader", []patch{
 		{"gateway/owner/repair.go", ", next.survived", ""},
 	}},
+	{"an empty heir loses a search", "TestAResumeLeavesAnHeirThatNeverHadAnInput", []patch{
+		{"gateway/steer/search.go", "if pending.knowsResults(stage) &&", "if !g.Seeks(stage) &&"},
+	}},
 	{"halting together", "TestTimedOutDrainsWithNoPeerWasteNoOutput", []patch{
 		{"gateway/owner/halt.go", "earlier.peer.draining && ", "false && "},
 	}},

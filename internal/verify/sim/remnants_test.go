@@ -292,3 +292,22 @@ func TestAResumePrefersACopyThatIsFurtherToAHolderThatWasLeft(t *testing.T) {
 	again := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == record.Stepped && e.From < copied })
 	s.expect(!again, "measured: steps ran again that a copy had")
 }
+
+// The cursor names an heir that was cut off before its first input, and has heard nothing since.
+func TestAResumeLeavesAnHeirThatNeverHadAnInput(t *testing.T) {
+	s := newScript(t, twoGateways, func(s *setup) { s.stages = 1 })
+	c := s.streaming(20)
+	unheard := c.stream
+	s.crash(s.at(c, 0), betweenTurns, false, false)
+	s.await("an heir", func() bool { return !s.at(c, 0).dead })
+	heir := s.at(c, 0)
+	c.stream, c.refusedBy, c.request.Earlier = nil, unheard.gateway, unheard.where
+	s.after(4*time.Second, s.block(heir, unheard.gateway))
+	s.runFor(10 * time.Millisecond)
+	s.after(4*time.Second, s.block(unheard.gateway, heir))
+	length := unheard.generation.Length()
+	s.await("steps elsewhere", func() bool { return unheard.generation.Length() > length+10 })
+	c.connect()
+	redone := s.finish().RedoneSteps
+	s.expect(redone <= 1, "measured: %d steps were redone after one kill", redone)
+}
