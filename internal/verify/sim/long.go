@@ -43,6 +43,7 @@ func (w *world) restAndServe() {
 
 func (w *world) serve(prompt, tokens int) {
 	c := w.newClient(0, prompt, tokens)
+	c.request.Tag[0] += 1 << 31 // the record has only this half, and the calm's client leaves its number to another
 	w.awaitClients()
 	if c.err != nil && !c.doomed() { // by chance, it may begin as a poisonous request did
 		w.problem("with every fault healed, a request ended with: %v", c.err)
