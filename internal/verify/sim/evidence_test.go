@@ -159,3 +159,36 @@ func TestARequestWhoseSlowCallHasReturnedIsNoSuspect(t *testing.T) {
 	measured(t, "%d calls of its retry were announced", *announced)
 	s.expect(*announced == 0, "want none")
 }
+
+// Calls are so slow that the scheduler would give each suspect company.
+func TestSuspectsThatRunAloneAllGetTheirCalls(t *testing.T) {
+	s := newScript(t, replicas(1), oneStage, func(s *setup) { s.device.callCost = 200 * time.Millisecond })
+	for range 12 {
+		s.awaitTokens(s.unrefused(0, 10, 100), 1)
+	}
+	clients := s.clients
+	alone := func() (count int) {
+		for _, c := range clients {
+			if c.stream.generation.Current(0).Isolation().Level >= wire.Alone {
+				count++
+			}
+		}
+		return count
+	}
+	for alone() < 2 {
+		victim := s.at(clients[0], 0)
+		s.await("a shared call", func() bool {
+			if !victim.working || victim.job == nil {
+				return false
+			}
+			steps, _ := victim.job.Size()
+			return steps > 1
+		})
+		s.runFor(5 * time.Millisecond)
+		s.after(restartDelay, s.crash(victim, betweenTurns, false, false))
+		s.await("its successor", func() bool { return !slices.ContainsFunc(clients, func(c *client) bool { return s.at(c, 0).dead }) })
+	}
+	s.awaitClients()
+	measured(t, "%d streams failed", countFailed(clients))
+	s.finish()
+}

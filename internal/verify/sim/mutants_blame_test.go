@@ -64,7 +64,7 @@ var blameMutants = []policyMutant{
 	{"slow calls prove nothing", "TestARequestWhoseSlowCallHasReturnedIsNoSuspect", []patch{
 		{"gateway/blame/record.go", "f.holder.FreeAt() <= f.at", "true"},
 	}},
-	{"a lone suspect's call is full", "TestACrowdOnSlowEnginesOutlivesThreeKills", []patch{
+	{"a lone suspect's call is full", "TestSuspectsThatRunAloneAllGetTheirCalls", []patch{
 		{"stage/schedule/schedule.go", " || !s.holder.Job().Open()", ""},
 	}},
 	{"leaving a stuck holder", "TestSlowCallIsWaitedForWhileOthersMove", []patch{

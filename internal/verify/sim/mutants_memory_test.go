@@ -43,7 +43,7 @@ var memoryMutants = []policyMutant{
 	{"a victim's answer is reused", "TestLongAnswersThatOutgrowAStageWaitUnderFiveSeconds", []patch{
 		{"stage/holder/stored.go", "if m.Returns {", "if false {"},
 	}},
-	{"memory for a victim's last step", "TestOverfilledFleetsKeepThePromise", []patch{
+	{"memory for a victim's last step", "TestAVictimsLastStepPreemptsNobody", []patch{
 		{"stage/holder/pause.go", "if !b.service.paused ||", "if true ||"},
 	}},
 	{"a victim returns to its state", "TestLongAnswersThatOutgrowAStageWaitUnderFiveSeconds", []patch{

@@ -183,3 +183,22 @@ func TestALongStreamThatLacksMemoryMovesToItsStandby(t *testing.T) {
 	s.finishUnderFiveSeconds()
 	s.expect(preemptions(s.clients) == before, "want no more than the %d before the new peer had a copy", before)
 }
+
+// Only the second stage is short of memory. At some sizes, the younger stream's step is stuck there when the older asks for room.
+func TestAVictimsLastStepPreemptsNobody(t *testing.T) {
+	t.Parallel()
+	for kibibytes := int64(200); kibibytes < 220; kibibytes++ {
+		s := newScript(t, replicas(1), func(s *setup) { s.stages, s.stateBytes, s.cost = 2, 256, 100*time.Microsecond })
+		s.pick(func(p *process) bool { return p.info.Stage == 1 }).drain()
+		s.memory = kibibytes << 10
+		s.startStage(1, 1, "", false)
+		s.runFor(time.Second)
+		older, younger := s.unrefused(0, 200, 200), s.unrefused(time.Millisecond, 216, 200)
+		s.await("a preemption", func() bool { return younger.preemptions > 0 })
+		s.runFor(500 * time.Millisecond)
+		waited := max(older.longestWait, s.now-older.tokenAt)
+		measured(t, "in %d KiB, the older was preempted %d times, and waited %v", kibibytes, older.preemptions, waited)
+		s.expect(older.preemptions == 0 && waited < 100*time.Millisecond, "want never, and under 100 ms")
+		s.finish()
+	}
+}
