@@ -130,6 +130,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [The fleet runs that the manual of 24fc50b reported](fleet-runs.md)
 - [The rebuilt policy on separate machines](separate-machines.md)
 - [Measuring Dynamo and Ray Serve](comparing-with-serving-systems.md)
+- [Calls, windows and copies at a real model's sizes](real-sizes.md)
 
 ## The code and the manual
 
