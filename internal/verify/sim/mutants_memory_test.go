@@ -73,7 +73,7 @@ var memoryMutants = []policyMutant{
 	{"small streams stop passing a large one", "TestSmallRequestsDoNotKeepPassingALargeOne", []patch{
 		{"stage/holder/preemption.go", "m.overdue == nil &&", "false &&"},
 	}},
-	{"a wait outlasts a preemption", "TestAHolderThatIsCutOffGetsNoWorkForItsRoom", []patch{
+	{"a wait outlasts a preemption", "TestOverfilledFleetsKeepThePromise", []patch{
 		{"stage/holder/service.go", " + b.service.waitedBefore", ""},
 	}},
 	{"rebuilds are offered again", "TestLongerRebuildsDoNotStarveAShortOne", []patch{
