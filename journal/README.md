@@ -29,6 +29,8 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Checking an engine that gets no made-up input](checks-on-real-input.md)
 - [Trusting cached state up to its maker's last check](trusting-cached-state.md)
 - [Zones that slow down, flap or fail in turn](troubled-zones.md)
+- [Judging a bad request by evidence](evidence.md)
+- [Seeing a large process exit at once](quick-exits.md)
 
 ## Copies, memory and admission
 
@@ -50,6 +52,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Placing by zone and by speed](placing-by-zone-and-speed.md)
 - [Saving a preempted generation's state](saved-victims.md)
 - [Preempting a generation at rest](preempting-at-rest.md)
+- [Large state, and conversations between turns](catching-up.md)
 
 ## The directory
 
@@ -87,6 +90,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [The Llama engine](the-llama-engine.md)
 - [A trained model, by its name](a-trained-model.md)
 - [Exact batches in the Llama engine](exact-batches.md)
+- [Shared memory for engines in other processes](shared-memory.md)
 
 ## Operations
 
@@ -126,6 +130,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [The fleet runs that the manual of 24fc50b reported](fleet-runs.md)
 - [The rebuilt policy on separate machines](separate-machines.md)
 - [Measuring Dynamo and Ray Serve](comparing-with-serving-systems.md)
+- [Calls, windows and copies at a real model's sizes](real-sizes.md)
 
 ## The code and the manual
 

@@ -3,6 +3,7 @@ package external
 import (
 	"encoding/binary"
 	"encoding/json"
+	"time"
 
 	"fernhollow.example/baton/model"
 )
@@ -39,6 +40,11 @@ const (
 	askParse         = 'P' // u64 parser, u32 tokens or none to flush; a record (token's index, kind, text) for each delta
 	askCloseParser   = 'F' // u64 parser; nothing
 )
+
+// askShared wraps a run, an export or an import whose payloads are in shared memory. Only an engine
+// that has offered some gets it. Its body has, as u32, the size of the request's payload and the offset
+// and size of the reply's. The wrapped request's kind and the rest of its body follow.
+const askShared = 'S'
 
 // The kinds of reply.
 const (
@@ -82,6 +88,8 @@ type description struct {
 	Inexact              bool          `json:"inexact"`
 	Fields               []string      `json:"fields"`
 	StateFields          []string      `json:"state_fields"`
+	// LongestCall is in seconds.
+	LongestCall float64 `json:"longest_call"`
 	// Notes says that outputs are followed by a u32 count, and a record (step, offset, note) for each note.
 	Notes  bool `json:"notes"`
 	Parses bool `json:"parses"`
@@ -95,6 +103,7 @@ func (d description) spec(stages int) model.Spec {
 		ActivationBytes: d.ActivationBytes, StateBytes: d.StateBytes, MaxPositions: d.MaxPositions,
 		Vocabulary: d.Vocabulary, EndOfText: d.EndOfText,
 		StateIgnoresSampling: d.StateIgnoresSampling, Inexact: d.Inexact, Fields: d.Fields, StateFields: d.StateFields,
+		LongestCall: time.Duration(d.LongestCall * float64(time.Second)),
 	}
 }
 

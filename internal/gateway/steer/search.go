@@ -56,8 +56,8 @@ func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
 	if awaitsNews || s.awaitsAnswers(pending, now) {
 		return true
 	}
-	s.endSearch(g)
 	found := pending.found()
+	s.endSearch(g)
 	if len(found) == 0 {
 		s.Settle(g)
 		return false
@@ -76,11 +76,26 @@ func (pending *search) found() map[int]*owner.Peer {
 		found[stage] = pending.best[stage].at
 	}
 	for stage, best := range pending.best {
-		if !g.Seeks(stage) && best.Role == wire.Current && best.Length > g.Results(stage) {
+		if pending.knowsResults(stage) && isBetter(g, best.Answer, wire.Answer{Role: wire.Current, Length: g.Results(stage)}) {
 			found[stage] = best.at
 		}
 	}
 	return found
+}
+
+// knowsResults reports whether a stage's present holder has told what it has. An heir with nothing only answers the question.
+func (pending *search) knowsResults(stage int) bool {
+	g, asked := pending.generation, pending.asked[stage]
+	if !g.Seeks(stage) {
+		return true
+	}
+	return g.Routed() && asked != nil && listingOf(g.Current(stage).Peer()).answered >= asked.number
+}
+
+// isBetter goes first by the steps that an answer spares a resume. A copy may spare more than a holder that was given up earlier.
+func isBetter(g *owner.Generation, a, than wire.Answer) bool {
+	seen := g.Length() - 1
+	return cmp.Or(max(a.Length, seen)-max(than.Length, seen), cmp.Compare(than.Role, a.Role), a.Length-than.Length) > 0
 }
 
 func (s *Gateway) searchOf(g *owner.Generation) *search {
@@ -135,7 +150,7 @@ func (s *Gateway) takeAnswer(p *owner.Peer, m *wire.Answer, now clock.Time) {
 		if m.Role == wire.Copying {
 			s.noteFoundCopy(g, holderOf(p), m.Length)
 		}
-		if best := pending.best[p.Stage]; best.Length == 0 || cmp.Or(cmp.Compare(best.Role, m.Role), m.Length-best.Length) > 0 {
+		if best := pending.best[p.Stage]; best.Length == 0 || isBetter(g, *m, best.Answer) {
 			pending.best[p.Stage] = located{*m, p}
 		}
 	}

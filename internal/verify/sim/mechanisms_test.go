@@ -65,6 +65,7 @@ func TestStarvedMachineLosesItsWork(t *testing.T) {
 }
 
 func TestMachineCutFromOtherStagesLosesItsWork(t *testing.T) {
+	t.Parallel()
 	file := fleetWorkload("auto", faultPlan{Do: "cut", Target: "machine", From: "stages", For: 5})
 	expectHarm(t, file, harm{extra: time.Second, first: 1500 * time.Millisecond})
 }
@@ -78,6 +79,7 @@ func TestMachineCutFromTheDirectoryCostsNothing(t *testing.T) {
 
 // One run's worst first token varies more than the mechanism changes it, so the mean is judged too.
 func TestSlowCopiesLeaveTimeForPrompts(t *testing.T) {
+	t.Parallel()
 	const runs, limit = 8, 1250 * time.Millisecond
 	var mean time.Duration
 	for run := range uint64(runs) {
@@ -93,6 +95,7 @@ func TestSlowCopiesLeaveTimeForPrompts(t *testing.T) {
 }
 
 func TestStandbysSurviveTheirHoldersMachine(t *testing.T) {
+	t.Parallel()
 	file := fleetWorkload("auto", faultPlan{Do: "kill", Target: "machine"})
 	file.Cluster.Machines.Count, file.Cluster.Machines.Cores = 3, 2
 	expectHarm(t, file, harm{extra: 400 * time.Millisecond})
@@ -106,6 +109,7 @@ func joinWorkload(run uint64) *workload {
 }
 
 func TestNewcomerIsNotRushed(t *testing.T) {
+	t.Parallel()
 	for run := range uint64(2) {
 		r := play(t, joinWorkload(run), replayOptions{})
 		at := r.fired[0].plan.At
@@ -120,6 +124,7 @@ func TestNewcomerIsNotRushed(t *testing.T) {
 
 // One run's worst first token is from 0.6 to 1.8 s by chance alone, so it takes a mean to judge it.
 func TestJoinDelaysNobody(t *testing.T) {
+	t.Parallel()
 	const runs, limit = 12, 1100 * time.Millisecond
 	var mean time.Duration
 	for run := range uint64(runs) {
@@ -131,6 +136,7 @@ func TestJoinDelaysNobody(t *testing.T) {
 }
 
 func TestGatewayThatHearsFewMachinesDoubtsItself(t *testing.T) {
+	t.Parallel()
 	s, clients := busyScript(t, 120, replicas(8), func(s *setup) { s.hosts, s.cost = 8, 200*time.Microsecond })
 	gateway := s.gateway()
 	s.runFor(8 * time.Second)
@@ -158,7 +164,7 @@ func TestPoisonFailsAlone(t *testing.T) {
 	s := newScript(t, replicas(4))
 	s.crowd(12, 200)
 	c := s.newClient(0, 50, 20)
-	s.poison(c, 1, 55, exits)
+	s.poison(c, 1, 55, crashes)
 	s.await("its end", func() bool { return c.done })
 	again := s.send(time.Second, c.request)
 	s.verdict()
@@ -170,7 +176,7 @@ func TestPoisonFailsAlone(t *testing.T) {
 	}
 	measured(t, "worst wait of others %.0f ms; %d of them failed, %d processes lost", ms(longestWait(others)), failures, s.exits)
 	s.expect(errors.Is(c.err, owner.ErrPoisonous) && errors.Is(again.err, owner.ErrPoisonous), "it ended with %v, and then with %v", c.err, again.err)
-	s.expect(failures == 0 && s.exits <= maxCasualties, "want no failure, and at most %d processes", maxCasualties)
+	s.expect(failures == 0 && s.exits <= maxCrashes, "want no failure, and at most %d processes", maxCrashes)
 }
 
 func TestKeyThatFloodsLeavesAnotherItsShare(t *testing.T) {

@@ -8,14 +8,24 @@ import (
 // The mechanisms that decide when and how stages move. See mechanisms_test.go.
 
 func TestFailingMachineIsLeftWithoutCopying(t *testing.T) {
-	file := fleetWorkload("auto", faultPlan{Do: "cut", Target: "machine", From: "directory", For: 5})
-	file.Cluster.ExportCostMS = 20
-	if failovers := expectHarm(t, file, harm{}).failovers; failovers > 0 {
-		t.Errorf("%d stages had not moved when their lease ended", failovers)
+	t.Parallel()
+	const seeds = 4
+	var mean time.Duration
+	for seed := range uint64(seeds) {
+		file := fleetWorkload("auto", faultPlan{Do: "squeeze", Target: "machine", Duty: 0.9, For: 5})
+		file.Cluster.ExportCostMS, file.Seed = 20, file.Seed+seed
+		got := expectHarm(t, file, harm{})
+		if mean += got.first / seeds; got.failovers > 0 {
+			t.Errorf("%d stages lost their work", got.failovers)
+		}
+	}
+	if measured(t, "mean of the worst first tokens %.0f ms", ms(mean)); mean > 1200*time.Millisecond {
+		t.Error("want at most 1200")
 	}
 }
 
 func TestBentRoutesComeHomeOnABusyFleet(t *testing.T) {
+	t.Parallel()
 	file := fleetWorkload("packed", faultPlan{Do: "kill", Target: "random-stage", Count: 4, RestartAfter: 1})
 	file.Cluster.Work, file.Traffic[0].Streams, file.Traffic[0].Output, file.Duration = 600, 900, lengths{400, 0.5, 800}, 26
 	file.Faults = append(file.Faults, faultPlan{At: 18, Do: "squeeze", Target: "all-machines", Duty: 0.45, For: 8})

@@ -14,6 +14,9 @@ var redoMutants = []policyMutant{
 	{"results, not inputs, decide a search", "TestAResumePrefersAResultToAnInputThatWasNeverRun", []patch{
 		{"stage/holder/stored.go", "b.makers, b.computed()", "b.makers, b.received()"},
 	}},
+	{"a stale gateway leaves a resume to others", "TestAGatewayWithNoDirectoryLeavesAResumeToOneThatKnowsItsStage", []patch{
+		{"gateway/steer/stale.go", "now-first >= othersTime", "now >= first"},
+	}},
 	{"notes at the first stage", "TestAResumeOfAnInexactModelWithNotesRedoesNoStep", []patch{
 		{"wire/notes.go", "spec.Inexact && stage == 0", "false"},
 	}},
@@ -22,6 +25,15 @@ var redoMutants = []policyMutant{
 	}},
 	{"the request of results that were handed on", "TestResultsThatWereHandedOnAreRefilledWithTheRequestsSampling", []patch{
 		{"stage/holder/remnants.go", "b.setRequest(m)", "b.setFields(m.Sampling.Fields)"},
+	}},
+	{"a copy that is further decides a search", "TestAResumePrefersACopyThatIsFurtherToAHolderThatWasLeft", []patch{
+		{"gateway/steer/search.go", "max(a.Length, seen)-max(than.Length, seen)", "seen-seen"},
+	}},
+	{"every copy of a reader sets the resume point", "TestACopyThatIsAheadOfItsHeirCountsAsAReader", []patch{
+		{"gateway/owner/repair.go", ", next.survived", ""},
+	}},
+	{"an empty heir loses a search", "TestAResumeLeavesAnHeirThatNeverHadAnInput", []patch{
+		{"gateway/steer/search.go", "if pending.knowsResults(stage) &&", "if !g.Seeks(stage) &&"},
 	}},
 	{"halting together", "TestTimedOutDrainsWithNoPeerWasteNoOutput", []patch{
 		{"gateway/owner/halt.go", "earlier.peer.draining && ", "false && "},

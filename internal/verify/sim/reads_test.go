@@ -67,6 +67,7 @@ func manyStandbys(t *testing.T) *script {
 }
 
 func TestAKillCostsUnderFiveSecondsWithStandbysOnASlowDisk(t *testing.T) {
+	t.Parallel()
 	for name, slow := range map[string]func(*disk){
 		"takes 15 ms for reads that overlap": func(d *disk) { d.slowness = 15 * time.Millisecond },
 		"takes 1 ms for each in turn":        func(d *disk) { d.readTime = time.Millisecond },
@@ -80,6 +81,7 @@ func TestAKillCostsUnderFiveSecondsWithStandbysOnASlowDisk(t *testing.T) {
 }
 
 func TestAKillCostsUnderFiveSecondsWithStandbysOnADiskThatIsSlowerThanTheEngine(t *testing.T) {
+	t.Parallel()
 	crawl := func(d *disk) { d.readTime = 15 * time.Millisecond }
 	if err := killOverDisks(t, false, crawl); err != nil {
 		t.Error(err)
@@ -93,7 +95,7 @@ func waitAfterImportErrors(t *testing.T, errors, position int) time.Duration {
 	s, c := crowdedPeer(t)
 	other := s.overbook(longHistory, 2)
 	s.await("the other request", func() bool { return other.done })
-	s.poison(c, 0, position, failsCall).task = wire.Importing
+	s.poison(c, 0, position, failsCall).task = importing
 	s.kill(s.at(c, 0))
 	s.await("the errors", func() bool { return s.poisons[0].strikes >= errors })
 	s.poisons = nil
@@ -121,7 +123,7 @@ func lateAfterImportErrors(t *testing.T, errors int, change ...func(*setup)) err
 	c, last := s.request(7000, 900), s.stages-1
 	s.awaitTokens(c, 30)
 	for i := range errors {
-		s.poison(c, last, 7100+300*i, failsCall).task = wire.Importing
+		s.poison(c, last, 7100+300*i, failsCall).task = importing
 		s.await("the import", func() bool { return s.poisons[0].strikes > 0 })
 		s.poisons = nil
 	}

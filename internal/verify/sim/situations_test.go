@@ -11,8 +11,8 @@ var situationNames = [situationCount]string{
 	preemption: "a generation is preempted", fullDisk: "a write finds the disk full", damagedRead: "a read is damaged", slowRead: "a read is slow",
 	poisonFailsCall: "poison fails a call", poisonBlamesStep: "poison fails a step", poisonPanics: "poison panics",
 	poisonExits: "poison ends a process", poisonHangs: "poison hangs", poisonedRebuild: "poison strikes only in a rebuild",
-	poisonedTransfer: "poison strikes in an export or an import",
-	brokenCall:       "a broken engine fails a call", flakyCall: "a flaky engine fails a call",
+	poisonCrashes: "poison crashes an engine that has a parent", poisonedTransfer: "poison strikes in an export or an import",
+	brokenCall: "a broken engine fails a call", flakyCall: "a flaky engine fails a call",
 	brokenExit: "a bad engine's stage exits", stuckExit: "a hung engine's stage exits", meddledMove: "a random verb moves a stage",
 	randomJob: "a job is filled at random", wrongRoute: "a generation is offered a wrong route",
 	handedOff: "a draining gateway hands a stream off", outlasted: "a run outlasts every timer",
@@ -20,6 +20,7 @@ var situationNames = [situationCount]string{
 }
 
 func TestSeedsReachEverySituation(t *testing.T) {
+	t.Parallel()
 	const mostSeeds = 3000
 	var reached situations
 	for seed := uint64(0); seed < mostSeeds && slices.Contains(reached[:], false); seed++ {
@@ -35,6 +36,7 @@ func TestSeedsReachEverySituation(t *testing.T) {
 }
 
 func TestRandomPolicyBreaksNoPromise(t *testing.T) {
+	t.Parallel()
 	m := &mode{name: "only meddling", faults: meddling, maxFaults: 1, healing: 1, meddles: true, replicas: 2}
 	moved, failovers := 0, 0
 	for seed := range uint64(150) {
@@ -51,7 +53,8 @@ func TestRandomPolicyBreaksNoPromise(t *testing.T) {
 	}
 }
 
-func TestPoisonCostsAtMostFourProcesses(t *testing.T) {
+func TestPoisonCostsAtMostEightProcesses(t *testing.T) {
+	t.Parallel()
 	m := &modes[slices.IndexFunc(modes, func(m mode) bool { return m.poisons })]
 	for seed := range uint64(300) {
 		if r := runMode(m, seed, tracer()); !r.OK() {

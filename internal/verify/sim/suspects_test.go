@@ -14,6 +14,7 @@ import (
 func slowRestarts(s *setup) { s.restartTime, s.device.callCost = 35*time.Second, 5*time.Millisecond }
 
 func TestABadPromptLeavesTheLastReplicaToOthers(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		s := newSeededScript(t, seed, slowRestarts, func(s *setup) { s.vouches = seed%2 == 0 })
 		s.crowd(12, 600)
@@ -39,6 +40,7 @@ func TestAPromptThatMetTwoKillsGetsTheLastReplicaOnceItIsIdle(t *testing.T) {
 }
 
 func TestCopiesOfABadPromptEndFourProcessesInAll(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		s := newSeededScript(t, seed, replicas(10), slowRestarts, func(s *setup) { s.stateIgnoresSampling, s.vouches = true, seed%4 > 0 })
 		s.crowd(12, 300)
@@ -51,11 +53,13 @@ func TestCopiesOfABadPromptEndFourProcessesInAll(t *testing.T) {
 			s.send(s.upTo(time.Duration(seed%5)*5*time.Millisecond), request)
 		}
 		s.awaitClients()
-		s.expect(s.exits <= maxCasualties && countFailed(others) == 0, "seed %d: they ended %d processes, and %d others failed", seed, s.exits, countFailed(others))
+		measured(t, "seed %d: %d processes", seed, s.exits)
+		s.expect(s.exits <= maxRepeats && countFailed(others) == 0, "seed %d: they ended %d processes, and %d others failed", seed, s.exits, countFailed(others))
 	}
 }
 
 func TestTheRetryOfAHungPromptLeavesTheLastReplicaToOthers(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		s := newSeededScript(t, seed, replicas(2), func(s *setup) { s.stateIgnoresSampling, s.device.callCost = true, 20*time.Millisecond })
 		s.crowd(32, 900)
@@ -97,7 +101,7 @@ func (s *script) killInTurn(kills int, clients ...*client) {
 func TestKillsThatNoOnePositionExplainsEndNoRequest(t *testing.T) {
 	s := newScript(t, replicas(6), slowCalls)
 	c := s.streaming(20)
-	s.killInTurn(maxCasualties, c)
+	s.killInTurn(maxRepeats, c)
 	s.verdict()
 	s.expect(c.err == nil, "it ended with: %v", c.err)
 }
@@ -123,8 +127,8 @@ func TestStreamsThatEndBesideASilentHolderAreNoNews(t *testing.T) {
 	s := newScript(t, replicas(2))
 	c := s.streaming(20)
 	s.overhear = func(m wire.Message) {
-		_, isCharge := m.(*wire.Charge)
-		s.expect(!isCharge, "a charge was sent: %+v", m)
+		_, isWarning := m.(*wire.Warning)
+		s.expect(!isWarning, "a warning was sent: %+v", m)
 	}
 	wake := s.freeze(s.at(c, 1), betweenTurns, false)
 	s.await("a suspicion", func() bool { return s.gateway().owner.Stats().Suspicions > 0 })
@@ -136,6 +140,7 @@ func TestStreamsThatEndBesideASilentHolderAreNoNews(t *testing.T) {
 
 // Each loss takes a whole replica, while several stages of a stream are being rebuilt there.
 func TestFourLostReplicasEndNoRequest(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(100) {
 		s := newSeededScript(t, seed, replicas(8), func(s *setup) {
 			s.standby = placement.ByBudget
@@ -143,7 +148,7 @@ func TestFourLostReplicasEndNoRequest(t *testing.T) {
 		})
 		c := s.request(500, 30)
 		s.awaitTokens(c, 2)
-		s.loseReplicasInTurn(c, maxCasualties, seed%4 < 2)
+		s.loseReplicasInTurn(c, maxRepeats, seed%4 < 2)
 		s.verdict()
 		s.expect(c.err == nil, "seed %d: it ended with: %v", seed, c.err)
 	}

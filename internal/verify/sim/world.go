@@ -38,7 +38,7 @@ type setup struct {
 	memory                     int64
 	permit, lease              time.Duration
 	restartTime                time.Duration // if not restartDelay
-	stepDelay                  time.Duration
+	stepDelay, longestCall     time.Duration
 	cost                       time.Duration // of one position
 	unwarmed                   bool          // engines have had no warm-up
 	checked                    bool          // engines are compared with their peers
@@ -106,6 +106,7 @@ type world struct {
 	// failedCalls counts the injected failures of calls, by the seed of each generation in them.
 	failedCalls map[uint32]int
 	requested   map[uint32]bool // the seed of every request
+	cellOf      map[uint64]int  // by generation, if there are several
 	successions map[succession]bool
 	// overhear, if set, sees each message as it arrives.
 	overhear func(m wire.Message)
@@ -131,13 +132,14 @@ func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
 		spec: model.Spec{
 			Name: "m", Stages: s.stages, MaxPositions: cmp.Or(s.maxPositions, 1<<12), Vocabulary: vocabulary,
 			ActivationBytes: max(s.activationBytes, wordBytes) + s.padding, StateBytes: max(s.stateBytes, wordBytes) + s.padding,
-			StepDelay: s.stepDelay, EndOfText: s.endOfText, StateIgnoresSampling: s.stateIgnoresSampling, Inexact: s.inexact,
+			StepDelay: s.stepDelay, LongestCall: s.longestCall,
+			EndOfText: s.endOfText, StateIgnoresSampling: s.stateIgnoresSampling, Inexact: s.inexact,
 		},
 	}
 	w.directory = registry{world: w, incarnation: 1, leases: map[string]*lease{}, granted: map[string][]*lease{}}
 	w.network = network{world: w}
 	w.counts.stepped, w.failedCalls, w.successions = map[uint64]int{}, map[uint32]int{}, map[succession]bool{}
-	w.requested = map[uint32]bool{}
+	w.requested, w.cellOf = map[uint32]bool{}, map[uint64]int{}
 	for replica := range s.replicas {
 		w.join(replica)
 	}
