@@ -43,7 +43,7 @@ var memoryMutants = []policyMutant{
 	{"a victim's answer is reused", "TestLongAnswersThatOutgrowAStageWaitUnderFiveSeconds", []patch{
 		{"stage/holder/stored.go", "if m.Returns {", "if false {"},
 	}},
-	{"memory for a victim's last step", "TestOverfilledFleetsKeepThePromise", []patch{
+	{"memory for a victim's last step", "TestAVictimsLastStepPreemptsNobody", []patch{
 		{"stage/holder/pause.go", "if !b.service.paused ||", "if true ||"},
 	}},
 	{"a victim returns to its state", "TestLongAnswersThatOutgrowAStageWaitUnderFiveSeconds", []patch{
@@ -73,7 +73,7 @@ var memoryMutants = []policyMutant{
 	{"small streams stop passing a large one", "TestSmallRequestsDoNotKeepPassingALargeOne", []patch{
 		{"stage/holder/preemption.go", "m.overdue == nil &&", "false &&"},
 	}},
-	{"a wait outlasts a preemption", "TestAHolderThatIsCutOffGetsNoWorkForItsRoom", []patch{
+	{"a wait outlasts a preemption", "TestOverfilledFleetsKeepThePromise", []patch{
 		{"stage/holder/service.go", " + b.service.waitedBefore", ""},
 	}},
 	{"rebuilds are offered again", "TestLongerRebuildsDoNotStarveAShortOne", []patch{
