@@ -10,7 +10,7 @@ No token was wrong unless a machine had been made to compute wrongly.
 
 The checker called a repeat a second run if the next stage had not yet begun on the first result. But that result may wait in the reader's queue. In the three cases after the gateways' cut, the answers were not streamed, so nothing showed that the gateway already had the token.
 
-Each activation now ends with the time of the call that made it, and four bytes that make this mark vanish in baton's checksum. The reader writes down whose output it used, and gateways write down when they decode each token. The five scenarios were played again with their seed. Hundreds of such repeats turned out to have had their first result used, at last stages too. The old records have no marks, so for those the evidence is their traces.
+Each activation now ends with the time of the call that made it, and four bytes that make this mark vanish in baton's checksum. The reader writes down whose output it used, and gateways write down when they decode each token. The five scenarios were played again, with other draws of their faults. Hundreds of such repeats turned out to have had their first result used, at last stages too. The old records have no marks, so for those the evidence is their traces.
 
 If the reader itself moves or is rebuilt before it begins, no engine can tell whether it had the result. The audit decides those, and the same goes for a starved gateway that decodes late. Many runs have none, and the worst had 19. With the rule removed that reads a leaving stage's log to its end, four of four runs still failed by the outside rule alone.
 
