@@ -118,6 +118,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [The scenes that broke promises](three-scenes.md)
 - [Checking the tests that a redesign changed](checking-changed-tests.md)
 - [The fifth check of the promises](promise-check-5.md)
+- [The sixth check of the promises](promise-check-6.md)
 
 ## Measurements
 
