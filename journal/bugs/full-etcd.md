@@ -11,3 +11,5 @@
 **Test.** `TestAClaimMakesRoomIfNobodyElseDoes`, `TestAFullStoreLetsNoRivalEvictAHolder`, `TestAClaimOutlastsAChangeOfRoles`.
 
 **Cost.** One more revision every 400 ms for each process that waits for a name.
+
+**It came back** when a gateway began to watch before it claims. A full etcd 3.4 refuses the watch's first listing, so the claim was never made. The test above did not show it, since it claims directly. A watch now makes room too, until it has a listing: `TestAWatchMakesRoomIfNobodyElseDoes`.
