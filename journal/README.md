@@ -53,6 +53,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Saving a preempted generation's state](saved-victims.md)
 - [Preempting a generation at rest](preempting-at-rest.md)
 - [Large state, and conversations between turns](catching-up.md)
+- [Dividing the fleet into cells](dividing-into-cells.md)
 
 ## The directory
 

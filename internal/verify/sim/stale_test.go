@@ -40,6 +40,7 @@ func TestAGatewayWithNoDirectoryLeavesAResumeToOneThatKnowsItsStage(t *testing.T
 		s, c, _ := movedUnseen(t, oldCursor)
 		c.connect()
 		s.verdict()
+		measured(t, "%d steps ran again", s.stepsAgain())
 		s.expect(c.err == nil && s.stepsAgain() == 0, "old cursor: %v: it ended with %v, and %d steps ran again", oldCursor, c.err, s.stepsAgain())
 	}
 }
