@@ -34,9 +34,12 @@ sim: ## Simulate SEEDS (20000) seeded runs with faults, from FIRST (0); SEED=n r
 	go test ./internal/verify/sim -count=1 -timeout 0 -v -run '^TestSeeds$$' -args -mode '$(MODE)' \
 		$(if $(SEED),-first $(SEED) -seeds 1 -trace,-first $(or $(FIRST),0) -seeds $(or $(SEEDS),20000))
 
+MUTANTS_safety = $$
+MUTANTS_policy = OfThePolicy
+
 .PHONY: mutants
-mutants: ## Remove each safeguard and each policy in turn, and fail unless the simulator notices
-	go test ./internal/verify/sim -count=1 -timeout 1h -v -run '^TestMutants' -args -mutants
+mutants: ## Remove each safeguard and each policy in turn, and fail unless the simulator notices; OF=safety or OF=policy picks one kind
+	go test ./internal/verify/sim -count=1 -timeout 1h -v -run '^TestMutants$(MUTANTS_$(OF))' -args -mutants
 
 .PHONY: jury-model
 jury-model: ## Explore every state of the jury's model; takes 15 minutes and 12 GiB
