@@ -135,7 +135,8 @@ func (s *Gateway) superseded(p *place, b *owner.Binding) bool {
 // wantsSecondAt reports whether a holder should have a stage's second copy. A stream that could not be rebuilt in time
 // would otherwise depend on one engine, which may be in a long call. It gets one only where that takes no memory.
 func (s *Gateway) wantsSecondAt(p *place, h *health.Holder) bool {
-	return s.tooLongToRebuild(p) && !h.Report.Diskless && s.site(p, h).Rank() == 0
+	long := p.plan.long || s.tooLongToRebuild(p)
+	return long && !h.Report.Diskless && s.site(p, h).Rank() == 0
 }
 
 func (s *Gateway) tooLongToRebuild(p *place) bool {
@@ -153,6 +154,7 @@ func (s *Gateway) addSecondCopy(p *place) {
 		return !s.wantsSecondAt(p, h) || !s.fleet.LoadsAtLeisure(p.holder, h, p.g.Length()) || unwanted(h)
 	}
 	if to := s.newPlace(p, need, math.MaxInt); to != nil && peerOf(to).Copies() == 0 {
+		p.plan.long = true
 		s.startCopy(p, to, owner.Spare{Stored: true})
 	}
 }

@@ -15,6 +15,7 @@ type plan struct {
 	changed    bool // it is in Gateway.changed
 	rebalanced bool // once is all, so that rebalancing comes to rest
 	heldBack   bool // it has found a last replica busy; see holdBack
+	long       bool // it has needed a second copy. It only grows, so a quicker measurement must not drop that
 	home       *placement.Replica
 	backup     *placement.Replica // that has got one of its rebuilds
 

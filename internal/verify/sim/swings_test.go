@@ -6,12 +6,10 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
-// The stream could be rebuilt in time only while its engine is at its best. One measure both adds its second
-// copy and drops it, so each swing copies the whole state again.
-func TestKnownAnEngineWhoseSpeedSwingsCopiesAgainAndAgain(t *testing.T) {
+// The stream could be rebuilt in time only while its engine is at its best. Each swing must not copy it again.
+func TestASecondCopyOutlastsSwingsOfAnEnginesSpeed(t *testing.T) {
 	t.Parallel()
 	const prompt, tokens = 1200, 900
 	s := costly(t, replicas(3), func(s *setup) { s.stages, s.standby, s.ownHosts = 1, placement.Always, true })
@@ -31,5 +29,5 @@ func TestKnownAnEngineWhoseSpeedSwingsCopiesAgainAndAgain(t *testing.T) {
 		}
 	}
 	s.finish()
-	known.Fails(t, "second-copy-comes-and-goes", atMost("positions copied", copied, 2*(prompt+tokens)))
+	s.expect(copied <= 2*(prompt+tokens), "%d positions were copied", copied)
 }
