@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -115,6 +116,28 @@ func (b bed) awaitReserved(wantClosed bool, want ...string) {
 func (b bed) awaitName(j *juror, name string) {
 	b.Helper()
 	conformance.Eventually(b.T, "the guest has its name", func() bool { return j.Name() == name })
+}
+
+func TestRenewalsGoOnWhileAChangeOfJuryWaitsForAConnection(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	busy := b.proxy(b.members[0].ClientAddress)
+	holder := b.juror(etcd.Config{Endpoints: []string{busy.address}}, "holder", "")
+	b.awaitJuries(1)
+	busy.door.Lock()
+	b.must(busy.first.Load().(net.Conn).Close()) // the one for calls. The relay's stays
+	b.juror(etcd.Config{}, "newcomer", "")
+	for end := time.Now().Add(2 * lease); time.Now().Before(end) && !t.Failed(); time.Sleep(5 * time.Millisecond) {
+		if since := holder.Stats().OnJuryFor; since > 0 {
+			t.Errorf("the holder has not renewed for %v", since)
+		}
+	}
+	busy.door.Unlock()
+	store := b.store(b.members[0].ClientAddress)
+	conformance.Eventually(t, "the holder has two jurors", func() bool {
+		reply, err := store.Txn(t.Context(), txn.If().Then(txn.GetAll(etcd.DefaultPrefix+"beats/holder")))
+		return err == nil && slices.Contains(txn.One(reply, 0).GetValue(), ',')
+	})
 }
 
 func TestACutThatHealsUnevenlyEndsNoLease(t *testing.T) {

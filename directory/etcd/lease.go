@@ -108,7 +108,7 @@ func (l *lease) renewOrReplace(ctx context.Context, load int) error {
 	for {
 		_, err := l.renew(ctx, load)
 		gone := errors.Is(err, directory.ErrLost) && l.claimed.Extensible
-		if !gone && (err != nil || !l.Account().WantsChange()) {
+		if !gone && (err != nil || !l.readyToChangeJury(ctx)) {
 			return err
 		}
 		next, running := l.Account().BeginChange(rand.Uint64()|1, clock.Now())
@@ -119,6 +119,12 @@ func (l *lease) renewOrReplace(ctx context.Context, load int) error {
 			return err
 		}
 	}
+}
+
+// readyToChangeJury connects first if the holder wants another jury. No renewal may be sent during
+// the change, and a busy member leaves that handshake waiting for longer than a lease.
+func (l *lease) readyToChangeJury(ctx context.Context) bool {
+	return l.Account().WantsChange() && l.dir.pool.connect(ctx, tenure.Interval(l.dir.lease)/2)
 }
 
 // renew retries until the directory answers, and returns when the try that it answered was sent.

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
@@ -146,6 +147,20 @@ func (p *pool) txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse
 	return ask(ctx, p, paceOf(ctx), func(ctx context.Context, member *endpoint) (*pb.TxnResponse, error) {
 		return p.txnAt(ctx, member, request)
 	})
+}
+
+// connect reports whether the preferred member has a connection for calls within some time. The dial goes on after that.
+func (p *pool) connect(ctx context.Context, wait time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	conn := p.preferred.Load().conn
+	conn.Connect()
+	for state := conn.GetState(); state != connectivity.Ready; state = conn.GetState() {
+		if !conn.WaitForStateChange(ctx, state) {
+			return false
+		}
+	}
+	return true
 }
 
 func (p *pool) txnAt(ctx context.Context, member *endpoint, request *pb.TxnRequest) (*pb.TxnResponse, error) {

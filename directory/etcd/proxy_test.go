@@ -11,7 +11,9 @@ import (
 type proxy struct {
 	address  string
 	gate     sync.RWMutex
+	door     sync.Mutex // new connections wait while it is held
 	accepted atomic.Int64
+	first    atomic.Value // net.Conn
 }
 
 func (b bed) proxy(target string) *proxy {
@@ -27,7 +29,10 @@ func (b bed) proxy(target string) *proxy {
 				return
 			}
 			p.accepted.Add(1)
+			p.first.CompareAndSwap(nil, client)
+			p.door.Lock()
 			member, err := net.Dial("tcp", target)
+			p.door.Unlock()
 			if err != nil {
 				client.Close()
 				continue
