@@ -25,8 +25,7 @@ type contact struct {
 	left     bool            // it has ended its last link, as when it drains or goes to another cell
 	sessions []*link.Session // those that are connected
 	own      *link.Session   // the one that the holder has dialed, if any
-	// askedAt is the time of the latest ask, and answered that of the latest that it has answered.
-	askedAt, answered clock.Time
+	answered clock.Time      // the time of the latest ask that it has answered
 }
 
 // Renewed takes the news of a renewal by the directory, which puts the Deadline off.
@@ -54,7 +53,7 @@ func (c *Court) askIfLate(now clock.Time) {
 	for _, jury := range c.tenure.juries() {
 		for _, id := range jury.Jurors {
 			juror := c.contacts[id]
-			if juror.silent(now) {
+			if c.outOfTouch(juror, now) {
 				c.dial(juror, now)
 			}
 			c.ask(juror, jury.Key, now)
@@ -64,7 +63,6 @@ func (c *Court) askIfLate(now clock.Time) {
 
 func (c *Court) ask(juror *contact, key uint64, now clock.Time) {
 	a := ask{key: key, lease: c.tenure.length, at: now}
-	juror.askedAt = now
 	if juror.ID == c.config.Juror.ID && c.vouch(link.Peer{Identity: c.links.Identity(), Instance: c.links.Instance()}, a, now) {
 		c.takeVoucher(juror.ID, a, now)
 	}
@@ -73,9 +71,10 @@ func (c *Court) ask(juror *contact, key uint64, now clock.Time) {
 	}
 }
 
-// silent reports whether the holder cannot rely on the gateway's own link, which that remakes only when it needs it.
-func (j *contact) silent(now clock.Time) bool {
-	return len(j.sessions) == 0 || j.answered < j.askedAt && j.askedAt < now
+// outOfTouch reports whether the holder cannot rely on the gateway's own link, which that remakes only when it needs it.
+// A late answer does not show that, and a gateway that is behind would fall further behind if every holder dialed it.
+func (c *Court) outOfTouch(juror *contact, now clock.Time) bool {
+	return len(juror.sessions) == 0 || now-max(juror.answered, c.tenure.lateAt()) > rollCallEvery
 }
 
 func (c *Court) dial(juror *contact, now clock.Time) {

@@ -458,3 +458,24 @@ func TestNoNewConnectionCostsAJurorItsSeat(t *testing.T) {
 		s.expect(!s.runUntil(4*time.Second, func() bool { return slices.ContainsFunc(s.processes, short) }), "measured: seed %d: a jury is short", seed)
 	}
 }
+
+func TestAJurorThatIsOnlyBehindIsNotDialed(t *testing.T) {
+	t.Parallel()
+	s := withJuries(t, 1, 3)
+	s.crowd(40, 3000)
+	sessions := func() (all int) {
+		for _, gateway := range s.liveGateways() {
+			all += gateway.links.Sessions()
+		}
+		return all
+	}
+	before := sessions()
+	s.directory.outage()
+	for range 30 {
+		s.network.lag += 10 * time.Millisecond
+		s.runFor(50 * time.Millisecond)
+	}
+	s.runFor(3 * time.Second)
+	measured(t, "the gateways had %d sessions, and then %d", before, sessions())
+	s.expect(sessions() <= before, "late vouchers brought new sessions")
+}

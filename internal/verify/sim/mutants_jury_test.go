@@ -8,6 +8,9 @@ var juryMutants = []policyMutant{
 	{"a roll call outlasts its connection", "TestNoNewConnectionCostsAJurorItsSeat", []patch{
 		{"jury/holder.go", "if c.rollCall.awaits(", "if false && c.rollCall.awaits("},
 	}},
+	{"no dial of a juror that is only behind", "TestAJurorThatIsOnlyBehindIsNotDialed", []patch{
+		{"jury/holder.go", "> rollCallEvery", "> c.tenure.length/4"},
+	}},
 	{"asking the jury", "TestNoClientNoticesThatTheDirectoryIsAway", []patch{
 		{"jury/court.go", "c.askIfLate(now)", "c.askAt = clock.Never"},
 	}},
