@@ -21,6 +21,8 @@ Each figure is one run. With the load of `bench/fleet-cost.sh 250 32` for 42 s, 
 | Before (4c14e41e) | 8,610 | 21.8 s | About 5,900 |
 | After, with some other changes between | 0 | 0.57 s | 0 |
 
+On 32 cores, two runs of the script itself then refused nothing, with worst waits of 0.68 and 0.54 s. They had 17 sockets a stage, and 384 and 366 a gateway.
+
 The options were tried on 200 stages and ten gateways that had only two cores for 11 s, on a busy host:
 
 | Version | Steps a second in the last 6 s of that | Worst extra wait | Stages' changes of jury |
