@@ -225,7 +225,8 @@ func TestTheMemberThatStaysSurvivesACrashJustAfterAShrink(t *testing.T) {
 	stale := map[string]string{}
 	for _, name := range []string{"members.json", "notes.json"} {
 		stale[name] = filepath.Join(t.TempDir(), name)
-		b.must(os.Link(filepath.Join(stays[0].DataDir, name), stale[name]))
+		// A link fails if the member replaces the file at that moment.
+		conformance.Eventually(t, "a link to "+name, func() bool { return os.Link(filepath.Join(stays[0].DataDir, name), stale[name]) == nil })
 	}
 	b.must(b.members[1:].Stop())
 	stays.Kill()
