@@ -9,6 +9,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
@@ -85,7 +86,13 @@ func TestLateNewsOfPositionsThatHavePassedIsNoProgress(t *testing.T) {
 	s.block(s.at(next, 0), s.at(next, 1))
 	s.runFor(12 * time.Second)
 	heal()
-	s.runFor(19 * time.Second)
+	var progressAt clock.Time // the second stage may deliver one more position as it frees its state
+	for _, e := range s.record {
+		if e.Kind == record.Accepted && e.Stage == s.stages {
+			progressAt = e.At
+		}
+	}
+	s.runFor(progressAt + 31*time.Second - s.now)
 	s.expect(errors.Is(next.err, owner.ErrStalled), "31 s after its last progress, it has ended with: %v", next.err)
 }
 
