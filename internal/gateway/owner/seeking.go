@@ -3,6 +3,7 @@ package owner
 import (
 	"slices"
 
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
@@ -39,7 +40,7 @@ func (g *Generation) stopSeeking(stage int) {
 }
 
 // Locate asks a holder what it has of some resumes' earlier selves. The policy hears the answer, which has the number.
-func (o *Owner) Locate(resumes []*Generation, p *Peer, number uint64, now clock.Time) {
+func (o *Owner) Locate(resumes []*Generation, p *Peer, number uint64, viewed directory.Epoch, now clock.Time) {
 	o.questions = o.questions[:0]
 	for _, g := range resumes {
 		if g.rank == 0 { // a later resume has mostly seen more, and then need not ask twice
@@ -49,7 +50,7 @@ func (o *Owner) Locate(resumes []*Generation, p *Peer, number uint64, now clock.
 			Generation: g.id, Earlier: g.earlier.Generation, Tag: g.tag, Seen: g.seen.Length, AcceptedAt: g.acceptedAt, Rank: g.rank,
 		})
 	}
-	o.send(p, &wire.Locate{Number: number, Questions: o.questions}, now)
+	o.send(p, &wire.Locate{Number: number, Questions: o.questions, Viewed: viewed}, now)
 }
 
 // Rank is as in wire.Question.

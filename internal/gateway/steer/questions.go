@@ -36,11 +36,15 @@ type stageQuestions struct {
 	list       []*question // in order
 	last, sent uint64
 	due        bool // some holder has not had them all
-	// All holders that may answer have done so up to byAll.
+	waited     bool // some search did, at the last look
+	// All holders have answered up to byAll, or have been given up.
 	byAll uint64
 }
 
-func mayAnswer(h *health.Holder) bool { return h.Verdict <= health.Suspect && !h.Link.Revoked() }
+func mayAnswer(h *health.Holder) bool { return !h.GivenUp() && !h.Link.Revoked() }
+
+// askAgain is for a holder whose session has ended.
+func (l *listing) askAgain() { l.asked = l.answered }
 
 // ask has a search's question put to each holder of a stage once, as soon as that may answer.
 func (s *Gateway) ask(pending *search, stage int) {
@@ -60,11 +64,10 @@ func (pending *search) withdraw() {
 	clear(pending.asked)
 }
 
-// awaitsAnswers waits for suspects too. One that is back within a permit has lost nothing, and may have got furthest.
-func (s *Gateway) awaitsAnswers(pending *search, now clock.Time) bool {
+// awaitsAnswers waits for suspects too, since any holder may have got furthest. Package health says for how long.
+func (s *Gateway) awaitsAnswers(pending *search) bool {
 	for stage, own := range pending.asked {
-		q := &s.questions.stages[stage]
-		if own != nil && (own.number > q.sent || own.number > q.byAll && now < pending.until) {
+		if own != nil && own.number > s.questions.stages[stage].byAll {
 			return true
 		}
 	}
@@ -86,7 +89,7 @@ func (s *Gateway) sendQuestions(now clock.Time) {
 		if q := &s.questions.stages[stage]; q.due {
 			q.sent, q.due = q.last, false
 			s.askHolders(stage, now)
-			s.countAnswers(stage, now)
+			s.countAnswers(stage)
 		}
 	}
 }
@@ -100,20 +103,19 @@ func (s *Gateway) askHolders(stage int, now clock.Time) {
 		for from > 0 && q.list[from-1].number > l.asked && mayAnswer(h) {
 			from--
 		}
-		until := now + 2*s.health.Permit(h)
 		for some := range slices.Chunk(q.list[from:], wire.MaxQuestions) {
 			generations = generations[:0]
 			for _, one := range some {
 				generations = append(generations, one.search.generation)
-				one.search.until, l.asked = max(one.search.until, until), one.number
+				l.asked = one.number
 			}
-			s.Locate(generations, &l.peer, l.asked, now)
+			s.Locate(generations, &l.peer, l.asked, s.introductions.viewed, now)
 		}
 	}
 }
 
 // countAnswers sees how far a stage's holders have answered, and has the searches go on that waited for that.
-func (s *Gateway) countAnswers(stage int, now clock.Time) {
+func (s *Gateway) countAnswers(stage int) {
 	q := &s.questions.stages[stage]
 	if len(q.list) == 0 {
 		return
@@ -121,31 +123,44 @@ func (s *Gateway) countAnswers(stage int, now clock.Time) {
 	wasByAll := q.byAll
 	q.byAll = q.sent
 	for _, h := range s.fleet.Column(stage) {
-		l := listingOf(peerOf(h))
-		if !mayAnswer(h) {
-			l.answered = l.asked
-			continue
+		if l := listingOf(peerOf(h)); !h.GivenUp() {
+			q.due = q.due || mayAnswer(h) && l.asked < q.list[len(q.list)-1].number
+			q.byAll = min(q.byAll, l.answered)
 		}
-		q.due = q.due || l.asked < q.list[len(q.list)-1].number
-		q.byAll = min(q.byAll, l.answered)
 	}
 	if q.byAll <= wasByAll {
 		return
 	}
 	for _, one := range q.list {
 		news := one.number > wasByAll && one.number <= q.byAll
-		if news && one.search != nil && !s.awaitsAnswers(one.search, now) {
+		if news && one.search != nil && !s.awaitsAnswers(one.search) {
 			s.noteChange(one.search.generation)
 		}
 	}
 }
 
-// tendQuestions is for holders that have fallen silent or come back.
-func (s *Gateway) tendQuestions(now clock.Time) {
+// tendQuestions tells health which holders are waited for, and follows its verdicts.
+func (s *Gateway) tendQuestions() {
 	for stage := range s.questions.stages {
 		q := &s.questions.stages[stage]
 		q.list = slices.DeleteFunc(q.list, func(q *question) bool { return q.search == nil })
-		s.countAnswers(stage, now)
+		if len(q.list) == 0 && !q.waited {
+			continue
+		}
+		q.waited = len(q.list) > 0
+		for _, h := range s.fleet.Column(stage) {
+			l := listingOf(peerOf(h))
+			h.Seek(q.waited && l.answered < l.asked && !h.GivenUp())
+		}
+		s.countAnswers(stage)
+	}
+}
+
+// viewChanged keeps searches from ending before new holders have answered.
+func (s *Gateway) viewChanged(now clock.Time) {
+	s.introductions.dueAt = now
+	for stage := range s.questions.stages {
+		s.countAnswers(stage)
 	}
 }
 
@@ -155,5 +170,5 @@ func (s *Gateway) takeLocated(p *owner.Peer, m *wire.Located, now clock.Time) {
 	}
 	l := listingOf(p)
 	l.answered = max(l.answered, min(m.Number, l.asked))
-	s.countAnswers(p.Stage, now)
+	s.countAnswers(p.Stage)
 }

@@ -2,8 +2,7 @@ package steer
 
 import (
 	"cmp"
-	"maps"
-	"slices"
+	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -13,6 +12,9 @@ import (
 // This file looks for the state of a resume that has moved since its cursor was sent. Without it, the
 // steps that ran meanwhile would run again.
 
+// NewsPatience is how long a stage keeps the state that is sought.
+const NewsPatience = 5 * time.Second
+
 // search is the questions of one generation, on one route.
 type search struct {
 	generation *owner.Generation
@@ -20,8 +22,6 @@ type search struct {
 	lost  map[int]bool
 	best  map[int]located
 	asked []*question // by stage, or nil
-	// since is when it took on its latest stage, and until when the last to be asked has had its time.
-	since, until clock.Time
 }
 
 type located struct {
@@ -30,8 +30,7 @@ type located struct {
 }
 
 // seek reports whether a resume looks for its state. It asks every holder at first, and those of a stage again if that
-// is lost later, before its state was found. It goes on when all have answered, or have had a permit's time to. For a
-// lost stage, that includes those that the gateway has yet to hear of: see news.go.
+// is lost later, before its state was found. It goes on when each has answered or has been given up.
 func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
 	if g.Routed() && g.Asking() {
 		s.searchOf(g)
@@ -45,15 +44,12 @@ func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
 	if pending == nil {
 		return false
 	}
-	awaitsNews := false
 	for stage := range s.config.Spec.Stages {
 		if pending.lost[stage] || g.Asking() {
 			s.ask(pending, stage)
-			awaitsNews = awaitsNews || s.awaitsForeign(pending, stage, now)
 		}
-		awaitsNews = pending.lost[stage] && s.awaitsNews(pending, stage, now) || awaitsNews
 	}
-	if awaitsNews || s.awaitsAnswers(pending, now) {
+	if s.awaitsAnswers(pending) {
 		return true
 	}
 	found := pending.found()
@@ -107,7 +103,7 @@ func (s *Gateway) searchOf(g *owner.Generation) *search {
 
 func (s *Gateway) beginSearch(g *owner.Generation, stage int, now clock.Time) {
 	if pending := s.searchOf(g); !pending.lost[stage] {
-		pending.lost[stage], pending.since, pending.until = true, now, max(pending.until, now+2*s.config.Permit)
+		pending.lost[stage] = true
 		s.widenVisit(g, now)
 	}
 }
@@ -119,18 +115,9 @@ func (s *Gateway) endSearch(g *owner.Generation) {
 	}
 }
 
-// tendSearches has those look again that may wait for a time or for news. A late gateway looks far more often than it could do that.
 func (s *Gateway) tendSearches(now clock.Time) {
-	s.tendQuestions(now)
-	if len(s.searches) == 0 || now < s.searchesDue {
-		return
-	}
-	s.searchesDue = now + tickEvery
-	for _, id := range slices.Sorted(maps.Keys(s.searches)) {
-		if pending := s.searches[id]; len(pending.lost) > 0 || !s.awaitsAnswers(pending, now) {
-			s.noteChange(pending.generation)
-		}
-	}
+	s.tendIntroductions(now)
+	s.tendQuestions()
 }
 
 func (s *Gateway) takeAnswer(p *owner.Peer, m *wire.Answer, now clock.Time) {
@@ -146,7 +133,7 @@ func (s *Gateway) takeAnswer(p *owner.Peer, m *wire.Answer, now clock.Time) {
 		pending.withdraw()
 		s.noteChange(g)
 	case m.Rank < g.Rank(): // it has been asked again
-	case m.Length > 0:
+	case m.Length > 0 && !listingOf(p).conduct.miscomputes():
 		if m.Role == wire.Copying {
 			s.noteFoundCopy(g, holderOf(p), m.Length)
 		}

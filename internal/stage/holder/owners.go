@@ -25,6 +25,8 @@ type owner struct {
 	absentAt clock.Time
 	replaced bool // a later instance has come from its address
 	relieved bool // and has taken over all that it wants
+	// introduced is introductions.total when it last searched here.
+	introduced int
 }
 
 func (h *Holder) ownerOf(s *link.Session, now clock.Time) *owner {

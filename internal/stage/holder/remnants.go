@@ -36,7 +36,7 @@ type remnants struct {
 
 // resultsTime is how long an ended generation's results stay for a resume.
 func resultsTime(m *wire.Unbind) time.Duration {
-	if m.Relayed {
+	if m.HeldUp {
 		return ownerPatience
 	}
 	return lingerTime

@@ -95,6 +95,7 @@ func (h *Holder) locate(o *owner, m *wire.Locate, now clock.Time) {
 			reply.Answers = append(reply.Answers, a)
 		}
 	}
+	h.introduce(o, m.Viewed)
 	h.coder.Send(o.link, &reply)
 }
 

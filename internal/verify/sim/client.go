@@ -51,6 +51,7 @@ type client struct {
 	// diverged: a rebuild has failed to match, so only the state that was lost could have gone on.
 	diverged    bool
 	sentAway    bool // by a gateway that took itself for cut off
+	cutOff      bool // likewise, though it may have left that stream before
 	preemptions int
 	// tokenAt is when the last token came, and longestWait the most time between two.
 	tokenAt, longestWait time.Duration
@@ -322,6 +323,7 @@ func (s *stream) End(err error, endOfText bool) {
 	if s.ended {
 		c.world.problem("a stream of client %d ended twice", c.number)
 	}
+	c.cutOff = c.cutOff || errors.Is(err, owner.ErrCutOff) && !errors.Is(err, owner.ErrSuperseded)
 	if s.ended = true; c.stream != s {
 		return
 	}

@@ -14,8 +14,26 @@ var redoMutants = []policyMutant{
 	{"results, not inputs, decide a search", "TestAResumePrefersAResultToAnInputThatWasNeverRun", []patch{
 		{"stage/holder/stored.go", "b.makers, b.computed()", "b.makers, b.received()"},
 	}},
-	{"a stale gateway leaves a resume to others", "TestAGatewayWithNoDirectoryLeavesAResumeToOneThatKnowsItsStage", []patch{
-		{"gateway/steer/stale.go", "now-first >= othersTime", "now >= first"},
+	{"introductions", "TestAGatewayWithNoDirectoryFindsAStageThatHasJoinedSince", []patch{
+		{"stage/holder/reuse.go", "h.introduce(o, m.Viewed)", ""},
+	}},
+	{"the view replaces hearsay", "TestAGatewayForgetsAStageThatTheDirectoryDoesNotConfirm", []patch{
+		{"gateway/steer/introductions.go", "s.unlist(hearsayName(stage))", ""},
+	}},
+	{"a search waits for the verdict", "TestAResumeWaitsForTheLinkThatComesBackLast", []patch{
+		{"gateway/health/sought.go", "h.Verdict == Gone", "h.Verdict >= Unreachable"},
+	}},
+	{"a search has silence judged", "TestAResumeThatHasLostAStageWaitsAsLongAsAnyStream", []patch{
+		{"gateway/health/sought.go", "return h.sought || ", "return "},
+	}},
+	{"results outlast a gateway's cut", "TestTheResultsOfAStreamThatWasSentAwayOutlastAnOutageOfAllGateways", []patch{
+		{"gateway/owner/generation.go", " || ending == record.Failed", ""},
+	}},
+	{"jurors from other cells", "TestAStageOfASmallCellOutlastsTheDirectoryAndAGateway", []patch{
+		{"gateway/steer/introductions.go", "s.introduceJurors(used, now)", ""},
+	}},
+	{"a gateway's own jury is no witness", "TestLongCutOfALoneGatewaysSharedMachineCostsNoStageItsWork", []patch{
+		{"gateway/health/unplugged.go", "2*beside > len(d.gateways)+1", "beside < 0"},
 	}},
 	{"notes at the first stage", "TestAResumeOfAnInexactModelWithNotesRedoesNoStep", []patch{
 		{"wire/notes.go", "spec.Inexact && stage == 0", "false"},

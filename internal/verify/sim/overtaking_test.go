@@ -91,27 +91,24 @@ func TestAResumeSeeksItsStateBeforeAnHeirTakesOver(t *testing.T) {
 // The second gateway has not heard of the newcomer. The cursor may name that, or the holder that has left.
 func TestAResumeWaitsForAStageThatItsGatewayHasNotHeardOf(t *testing.T) {
 	for _, oldCursor := range []bool{false, true} {
-		for _, readsTake := range []time.Duration{0, time.Second} {
-			s := newScript(t, replicas(1), twoGateways)
-			s.streaming(20).cancel() // so that the drain waits, and the stage has a holder that both gateways know
-			c := s.streaming(20)
-			unheard, leaving := c.stream, s.at(c, 1)
-			lagging := s.pick(func(p *process) bool { return p.owner != nil && p != unheard.gateway })
-			s.after(3*time.Second, raise(&lagging.view.stale, 1))
-			lagging.view.readsTake = readsTake
-			if oldCursor {
-				c.stream = nil
-			}
-			before := unheard.route[1]
-			move(s.world, leaving)
-			s.await("the handover", func() bool { return unheard.route[1] != before })
-			s.runFor(100 * time.Millisecond)
-			c.stream, c.refusedBy = unheard, unheard.gateway
-			c.hangUp(0)
-			c.connect()
-			redone := s.finish().RedoneSteps
-			s.expect(c.reused > 0 && redone == 0, "old cursor: %v, reads of %v: it reused %d positions, and %d steps ran again", oldCursor, readsTake, c.reused, redone)
+		s := newScript(t, replicas(1), twoGateways)
+		s.streaming(20).cancel() // so that the drain waits, and the stage has a holder that both gateways know
+		c := s.streaming(20)
+		unheard, leaving := c.stream, s.at(c, 1)
+		lagging := s.pick(func(p *process) bool { return p.owner != nil && p != unheard.gateway })
+		s.after(3*time.Second, raise(&lagging.view.stale, 1))
+		if oldCursor {
+			c.stream = nil
 		}
+		before := unheard.route[1]
+		move(s.world, leaving)
+		s.await("the handover", func() bool { return unheard.route[1] != before })
+		s.runFor(100 * time.Millisecond)
+		c.stream, c.refusedBy = unheard, unheard.gateway
+		c.hangUp(0)
+		c.connect()
+		redone := s.finish().RedoneSteps
+		s.expect(c.reused > 0 && redone == 0, "old cursor: %v: it reused %d positions, and %d steps ran again", oldCursor, c.reused, redone)
 	}
 }
 
@@ -122,7 +119,7 @@ func TestAResumeWhoseHolderHasDiedDoesNotWaitForTheDirectory(t *testing.T) {
 	victim := s.at(c, 1)
 	c.hangUp(0)
 	s.kill(victim)
-	s.gateway().view.readsTake = time.Minute
+	s.after(time.Minute, s.directory.outage())
 	s.runFor(50 * time.Millisecond)
 	began := s.now
 	c.connect()

@@ -7,18 +7,24 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
-// movedUnseen has a stage of a stream move to a process that the other gateway, which has lost the directory, cannot know.
-// The client then hangs up, during a step there.
-func movedUnseen(t *testing.T, oldCursor bool) (s *script, c *client, stale *process) {
+const staleTime = 20 * time.Second
+
+// movedUnseen has a stage of a stream move to a process that the other gateways, which have lost the directory, cannot know.
+// The client then hangs up during a step there, and turns to one of those.
+func movedUnseen(t *testing.T, oldCursor bool) (s *script, c *client, informed *process) {
 	t.Helper()
-	s = newScript(t, replicas(2), twoGateways)
+	s = newScript(t, replicas(2), threeGateways)
+	s.seatJuries()
 	c = s.resumable(400)
 	unheard := c.stream
-	stale = s.pick(func(p *process) bool { return p.owner != nil && p != unheard.gateway })
-	s.after(time.Minute, loseDirectory(s.world, stale))
+	for _, p := range s.processes {
+		if p.owner != nil && p != unheard.gateway {
+			c.via = p
+			s.after(staleTime, loseDirectory(s.world, p))
+		}
+	}
 	s.runFor(time.Second)
 	before := unheard.route[1]
 	move(s.world, s.at(c, 1))
@@ -30,32 +36,38 @@ func movedUnseen(t *testing.T, oldCursor bool) (s *script, c *client, stale *pro
 	})
 	s.runFor(100 * time.Millisecond)
 	s.next(record.Stepped, 1)
-	c.stream, c.refusedBy = unheard, unheard.gateway
+	c.stream = unheard
 	c.hangUp(0)
-	return s, c, stale
+	return s, c, unheard.gateway
 }
 
-func TestAGatewayWithNoDirectoryLeavesAResumeToOneThatKnowsItsStage(t *testing.T) {
+func TestAGatewayWithNoDirectoryFindsAStageThatHasJoinedSince(t *testing.T) {
+	t.Parallel()
 	for _, oldCursor := range []bool{false, true} {
-		s, c, _ := movedUnseen(t, oldCursor)
-		c.connect()
-		s.verdict()
-		measured(t, "%d steps ran again", s.stepsAgain())
-		s.expect(c.err == nil && s.stepsAgain() == 0, "old cursor: %v: it ended with %v, and %d steps ran again", oldCursor, c.err, s.stepsAgain())
+		for _, informedDies := range []bool{false, true} {
+			s, c, informed := movedUnseen(t, oldCursor)
+			if informedDies {
+				s.kill(informed)
+			}
+			since := s.now
+			c.connect()
+			s.awaitTokens(c, 1)
+			s.expect(s.now-since < 200*time.Millisecond, "measured: its next token took %v", s.now-since)
+			s.expectNoStepAgain(c, fmt.Sprintf("old cursor: %v, its gateway died: %v", oldCursor, informedDies))
+		}
 	}
 }
 
-func TestAGatewayWithNoDirectoryTakesAResumeThatNoOtherDoes(t *testing.T) {
-	s, c, stale := movedUnseen(t, false)
-	since := s.now
-	c.via = stale
+// The process leaves before the directory is back, so no watch ever tells of it.
+func TestAGatewayForgetsAStageThatTheDirectoryDoesNotConfirm(t *testing.T) {
+	t.Parallel()
+	s, c, _ := movedUnseen(t, false)
 	c.connect()
 	s.awaitTokens(c, 1)
-	s.expect(s.now-since < 3*time.Second, "its next token took %v", s.now-since)
-	s.verdict()
-	var redone error
-	if again := s.stepsAgain(); again > 0 {
-		redone = fmt.Errorf("%d steps ran again", again)
-	}
-	known.Fails(t, "stale-gateway-redoes-step", redone)
+	newcomer := s.processes[len(s.processes)-1]
+	s.expect(c.via.lists(newcomer), "the gateway has not heard of %v", newcomer)
+	s.crash(newcomer, betweenTurns, true, true)
+	s.runFor(staleTime + 2*time.Second)
+	s.expect(!c.via.lists(newcomer), "measured: the gateway still lists %v", newcomer)
+	s.finish()
 }

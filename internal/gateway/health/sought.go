@@ -1,0 +1,26 @@
+package health
+
+import "fernhollow.example/baton/endpoint/link"
+
+// This file says how long a resume waits for a holder that may have its state: until that would lose running work.
+// Anything less would let the gateway's own cut, or its own delay, run a healthy stage's steps again.
+
+// GivenUp reports whether the holder has gone, or has lost its work for its silence and not been heard since.
+func (h *Holder) GivenUp() bool { return h.Verdict == Gone || h.down && !h.lapsed }
+
+// Seek takes whether a resume waits for the holder's answer. If one did at the last call too, the holder is polled.
+func (h *Holder) Seek(sought bool) {
+	due := h.Link.Running() > 0 || h.Link.Awaited() || h.Link.Revoked()
+	h.Poll, h.sought = h.Poll || sought && h.sought && !due, sought
+}
+
+// needed reports whether a stream or a resume depends on the holder.
+func (h *Holder) needed() bool { return h.sought || h.Link.Bound() }
+
+// judged reports whether the holder's silence is timed.
+func (h *Holder) judged() bool { return h.inUse() || h.needed() && !h.GivenUp() }
+
+// noteLapse is for the end of a session. One that merely lapsed, as in a long cut of the gateway, says nothing of the holder.
+func (h *Holder) noteLapse(why link.Reason) {
+	h.lapsed = why == link.Forgotten || why == link.Abandoned && !h.GivenUp()
+}

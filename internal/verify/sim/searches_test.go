@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/record"
+)
+
+// hangUpInAStep leaves a stream whose last stage has a result that no gateway will get.
+func (s *script) hangUpInAStep(c *client) {
+	s.next(record.Stepped, s.stages-1)
+	c.hangUp(0)
+}
+
+func (s *script) expectNoStepAgain(c *client, what string) {
+	s.t.Helper()
+	s.verdict()
+	s.expect(c.err == nil && s.stepsAgain() == 0, "measured: %s: it ended with %v, and %d steps ran again", what, c.err, s.stepsAgain())
+}
+
+func threeGateways(s *setup) { s.gateways = 3 }
+
+// After a gateway's own cut, TCP brings each connection back at its own time.
+func TestAResumeWaitsForTheLinkThatComesBackLast(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*setup){"no standbys": func(*setup) {}, "standbys": standbys} {
+		for _, cursorNamesIt := range []bool{true, false} {
+			s := newScript(t, change)
+			c := s.streaming(20)
+			last := s.at(c, 2)
+			s.hangUpInAStep(c)
+			s.runFor(20 * time.Millisecond)
+			s.request(20, 200) // so that the gateway misses its holders
+			s.after(3*time.Second, s.part(s.gateway(), s.stagesWhere(anyStage)))
+			s.after(3900*time.Millisecond, s.part(s.gateway(), []*process{last}))
+			s.runFor(3200 * time.Millisecond)
+			if !cursorNamesIt {
+				c.request.Earlier.Holders = c.request.Earlier.Holders[:2]
+			}
+			c.connect()
+			s.expectNoStepAgain(c, name)
+		}
+	}
+}
+
+// The gateway wakes as a new instance, which has heard from nobody.
+func TestAStreamThatOutlivesItsGatewaysNameWaitsForItsHolder(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, threeGateways)
+	s.seatJuries()
+	s.patient = true
+	c := s.streaming(20)
+	gateway, last := c.stream.gateway, s.at(c, 2)
+	s.next(record.Stepped, 2)
+	s.freezeFor(gateway, betweenTurns, 3*time.Second)
+	s.after(4400*time.Millisecond, s.part(gateway, []*process{last}))
+	s.awaitClients()
+	s.expect(s.restarts == 1, "%d processes lost their names", s.restarts)
+	s.expectNoStepAgain(c, "after a pause")
+}
+
+// The gateway has no work on the lost machines, so only the resume can make it miss them.
+func TestAResumeThatHasLostAStageWaitsAsLongAsAnyStream(t *testing.T) {
+	t.Parallel()
+	for silent, limit := range map[bool]time.Duration{false: 100 * time.Millisecond, true: 300 * time.Millisecond} {
+		s := newScript(t, replicas(6), threeGateways, standbys, func(s *setup) { s.ownHosts, s.cost = true, 100*time.Microsecond })
+		s.seatJuries()
+		c := s.streaming(20)
+		zone, gateway := s.zoneOf(s.at(c, 0)), c.stream.gateway
+		c.stream = nil
+		s.after(5*time.Second, s.directory.outage())
+		s.kill(gateway)
+		for _, p := range zone {
+			s.crash(p, betweenTurns, silent, true)
+		}
+		since := s.now
+		c.connect()
+		s.awaitTokens(c, 1)
+		measured(t, "silent: %v: the next token took %v", silent, s.now-since)
+		s.expect(s.now-since < limit, "want under %v", limit)
+		s.finish()
+	}
+}
+
+// The gateways come back for long enough to send their clients away, and are then cut off again.
+func TestTheResultsOfAStreamThatWasSentAwayOutlastAnOutageOfAllGateways(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, twoGateways)
+	c := s.streaming(20)
+	first := c.stream
+	s.next(record.Stepped, 2)
+	c.stream = nil
+	heal := s.part(first.gateway, s.stagesWhere(anyStage))
+	s.await("its end", func() bool { return first.ended })
+	heal()
+	s.runFor(12 * time.Second)
+	c.connect()
+	s.expectNoStepAgain(c, "after 12 s")
+}
+
+// Only two gateways have any business with the stage, and the other one goes on with a larger jury.
+func TestAStageOfASmallCellOutlastsTheDirectoryAndAGateway(t *testing.T) {
+	s := newCells(t)
+	gateways := s.gatewaysOf(1)
+	c := s.streamingVia(gateways[0], 400)
+	s.after(10*time.Second, s.directory.outage())
+	s.runFor(3 * time.Second)
+	s.after(5*time.Second, s.freeze(gateways[1], betweenTurns, false))
+	s.awaitClients()
+	moved := slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == record.Lost })
+	s.expect(!moved && c.longestWait < 200*time.Millisecond, "a stream waited %v; a stage was given up: %v", c.longestWait, moved)
+	s.expectNoStepAgain(c, "with a gateway paused")
+}
