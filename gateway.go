@@ -202,8 +202,8 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		Spec: g.spec, Permit: config.Permit, Standby: placement.Standby(config.Standby), MaxGenerations: config.MaxGenerations, NoZoneReserve: config.NoZoneReserve,
 		RefusedUnread: g.frontRefusals.Load, CellSize: config.cellSize,
 		Random: node.NewRandom(), Audit: p.recorder(), Logger: p.config.Logger, WhyUnreachable: g.whyUnreachable,
-		DeliveryWait: func() time.Duration { return time.Duration(g.deliveryWait.Load()) }, ReadDirectory: func() { go g.readDirectory() },
-		ClockStart: time.Duration(time.Now().UnixNano()) - clock.Now(),
+		DeliveryWait: func() time.Duration { return time.Duration(g.deliveryWait.Load()) },
+		ClockStart:   time.Duration(time.Now().UnixNano()) - clock.Now(),
 	})
 	p.juror = &node.JurorConfig{Host: p.config.Host, Zone: p.config.Zone, Folder: config.Folder}
 	p.info.Series = g.owner.Series()
@@ -257,14 +257,6 @@ func (g *Gateway) watch(ctx context.Context) error {
 		setViewed()
 	})
 	return g.process.await(ctx, viewed)
-}
-
-// readDirectory is for a resume that seeks its state. No search waits longer than the time limit.
-func (g *Gateway) readDirectory() {
-	ctx, cancel := context.WithTimeout(g.process.node.Context(), steer.NewsPatience)
-	defer cancel()
-	entries, err := g.process.config.Directory.List(ctx, g.spec.Name+"/")
-	g.process.node.Do(func(now clock.Time) { g.owner.TakeDirectory(entries, err, now) })
 }
 
 // awaitStages gives the stages a moment to answer, since no request goes to one that has not.

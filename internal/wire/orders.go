@@ -3,6 +3,7 @@ package wire
 import (
 	"time"
 
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -73,11 +74,15 @@ const MaxQuestions = 1024
 type Locate struct {
 	Number    uint64
 	Questions []Question
+	// Viewed is the latest epoch that the owner has had from the directory. See [Introductions].
+	Viewed directory.Epoch
 }
 
 func (*Locate) kind() uint8 { return kindLocate }
 func (m *Locate) fields(c *codec.Codec) {
 	c.Uint64(&m.Number)
+	c.Uint64(&m.Viewed.Incarnation)
+	c.Uint64(&m.Viewed.Number)
 	codec.List(c, &m.Questions, func(c *codec.Codec, q *Question) { q.fields(c) })
 }
 
@@ -252,8 +257,9 @@ type Unbind struct {
 	Finished bool
 	// Preempted says that the generation will return for what Keys name, so its save is worth waiting for.
 	Preempted bool
-	// Relayed says that the stream goes through another gateway, which may be frozen. Results then stay as for an absent owner.
-	Relayed bool
+	// HeldUp says that a gateway's trouble may delay the resume: the owner was cut off, or the stream goes through
+	// another, which may be frozen. Results then stay as for an absent owner.
+	HeldUp bool
 	// Delivered is how many positions have passed every stage, so that no resume needs their outputs.
 	Delivered int
 	// Keys name the history's chunks, for the holder to store until the conversation's next turn.
@@ -265,7 +271,7 @@ type Unbind struct {
 func (*Unbind) kind() uint8 { return kindUnbind }
 func (m *Unbind) fields(c *codec.Codec) {
 	m.Ref.fields(c)
-	c.Flags(&m.Linger, &m.HandedOff, &m.Finished, &m.Preempted, &m.Relayed)
+	c.Flags(&m.Linger, &m.HandedOff, &m.Finished, &m.Preempted, &m.HeldUp)
 	c.Count(&m.Delivered)
 	codec.List(c, &m.Keys, keyFields)
 	codec.List(c, &m.Route, (*codec.Codec).Uint32)

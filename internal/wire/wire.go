@@ -69,6 +69,7 @@ const (
 	kindTopUp
 	kindLocate
 	kindLocated
+	kindIntroductions
 	kindRemnant
 	kindInherited
 	kindDetour
@@ -100,7 +101,7 @@ var makers = [...]func() Message{
 	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant],
 	kindPreempt: maker[Preempt], kindVacated: maker[Vacated], kindNoRoom: maker[NoRoom], kindPause: maker[Pause], kindPaused: maker[Paused], kindSaved: maker[Saved],
 	kindTopUp: maker[TopUp], kindLocate: maker[Locate], kindLocated: maker[Located], kindRemnant: maker[Remnant],
-	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindFlushed: maker[Flushed], kindNotes: maker[Notes],
+	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindFlushed: maker[Flushed], kindNotes: maker[Notes], kindIntroductions: maker[Introductions],
 	kindRuling: maker[Ruling], kindJudged: maker[Judged], kindCheckDue: maker[CheckDue], kindCheck: maker[Check],
 	kindChecked: maker[Checked], kindConvictions: maker[Convictions], kindDeparted: maker[Departed],
 	kindRelayed:   maker[Relayed],

@@ -28,6 +28,8 @@ const (
 type silence struct {
 	suspect    bool
 	down       bool // it has lost its work or its link
+	lapsed     bool // see noteLapse
+	sought     bool // see Seek
 	exited     bool
 	inquiry    *inquiry // nil unless it is a suspect, or was given up as one
 	likelyLost bool
@@ -42,6 +44,7 @@ type silence struct {
 
 // Closed takes the end of a holder's session.
 func (d *Detector) Closed(h *Holder, why link.Reason, now clock.Time) {
+	h.noteLapse(why)
 	h.down, h.exited, h.polledAt = true, why == link.Exited || why == link.Left, now
 	if why == link.Exited {
 		h.polledAt += exitMemory
@@ -81,7 +84,7 @@ func (h *Holder) MayBeLostWith(other *Holder) bool {
 // watch sees whether a holder is late, and whether it should be polled.
 func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 	running, awaited := h.Link.Running() > 0, h.Link.Awaited()
-	if h.down || h.HeardAt == 0 || !running && !awaited {
+	if !h.judged() || !running && !awaited {
 		h.suspect, h.unanswered = h.suspect && (awaited || h.down), 0
 		d.refresh(h, now)
 		return false
@@ -122,7 +125,7 @@ func (h *Holder) inUse() bool { return h.HeardAt > 0 && !h.down }
 
 func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 	h.Revoke, h.likelyLost = false, false
-	if h.down {
+	if !h.judged() {
 		return
 	}
 	if !h.suspect {
@@ -140,6 +143,7 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 		h.noteLoss(now)
 	}
 	h.Revoke, h.likelyLost = d.timedOut(h, now), d.likelyLost(h, now)
+	h.lapsed = h.lapsed && !h.Revoke
 	if h.inquiry.suspect == h {
 		h.inquiry.concluded = h.inquiry.concluded || h.Revoke
 		d.inquire(h, now)

@@ -49,20 +49,20 @@ func (q *inquiry) covers(h *Holder) bool {
 	case q == nil || q.suspect.inquiry != q:
 		return false
 	case q.suspect.exited: // a neighbour carries it on, since a new inquiry would start the wait again
-	case q.suspect.down && !q.concluded: // its link has ended, and nothing more will be found out
+	case !q.suspect.judged() && !q.concluded: // its link has ended, and nothing more will be found out
 		return false
 	}
 	return q.suspect == h || h.domain.heardAt <= q.openedAt
 }
 
-// inquiryAbout returns a suspect's inquiry. It opens one only if there is work to take back.
+// inquiryAbout returns a suspect's inquiry. It opens one only if some stream needs the answer.
 func inquiryAbout(h *Holder, now clock.Time) *inquiry {
 	switch m := h.domain; {
 	case h.inquiry.covers(h):
 		return h.inquiry
 	case m.inquiry.covers(h):
 		return m.inquiry
-	case h.Link.Bound():
+	case h.needed():
 		m.inquiry = &inquiry{suspect: h, openedAt: now}
 		return m.inquiry
 	}
@@ -159,7 +159,7 @@ func (d *Detector) witnesses(suspect *Holder) *contact {
 func (d *Detector) cutFor(h *Holder, now clock.Time) time.Duration {
 	openedAt := h.inquiry.openedAt
 	cut := d.inContactFor(d.witnesses(h), openedAt, now)
-	if overdueRenewal(d.links.SinceRenewal(now), d.links.LeaseLeft(now)) {
+	if overdueRenewal(d.links.SinceRenewal(now), d.links.LeaseLeft(now)) || d.seemsUnplugged(now) {
 		return cut
 	}
 	return max(cut, d.inContactFor(&d.anyone, max(openedAt, d.elsewhere.last), now))

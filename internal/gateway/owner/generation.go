@@ -330,7 +330,7 @@ func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
 		ending, counter, leaves.Linger = record.Failed, &o.counts.Failed, errors.Is(err, ErrCutOff)
 	}
 	*counter++
-	leaves.Relayed = g.Relayed
+	leaves.HeldUp = g.Relayed || ending == record.Failed
 	o.unroute(g, ending, leaves, now)
 	last := o.generations[len(o.generations)-1]
 	o.generations[g.index], last.index = last, g.index

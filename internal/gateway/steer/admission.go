@@ -179,9 +179,6 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	if err := s.Vouch(r.Earlier, len(r.Seen)); err != nil {
 		return nil, err
 	}
-	if err := s.leaveToOthers(r.Earlier, now); err != nil {
-		return nil, err
-	}
 	records, err := s.findRecords(r, now)
 	if err != nil {
 		return nil, err
@@ -278,11 +275,6 @@ func (s *Gateway) launch(g *owner.Generation, home *placement.Replica, request *
 func (s *Gateway) relaunch(g *owner.Generation, now clock.Time) {
 	p := planOf(g)
 	request := placement.Request{Known: g.Length(), Expected: p.expected, Positions: p.positions, Extras: p.extras, Accepted: true}
-	for stage := range s.config.Spec.Stages {
-		if h, _ := s.earlierHolders(g.Earlier(), stage); h != nil && h.HeardAt == 0 && h.Link.Silence(now) < FirstAnswerTime && h.Verdict != health.Gone {
-			return // its state is worth waiting a moment for
-		}
-	}
 	s.findWarm(&request, g.Earlier(), nil, now)
 	s.findLeft(&request, g)
 	home, err := s.fleet.Route(s.admission.route, &request, now)

@@ -47,6 +47,8 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 		s.protectTurns(l, m, now)
 	case *wire.Located:
 		s.takeLocated(p, m, now)
+	case *wire.Introductions:
+		s.takeIntroductions(l, m, now)
 	case *wire.Judged, *wire.CheckDue, *wire.Checked, *wire.Convictions:
 		s.checks.inbox = append(s.checks.inbox, heard{l, m})
 	}
@@ -54,11 +56,13 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 
 func (s policy) Closed(p *owner.Peer, why link.Reason, now clock.Time) {
 	s.health.Closed(holderOf(p), why, now)
+	listingOf(p).askAgain()
 	s.tickBy(s.tickedAt+time.Millisecond, now)
 }
 
 func (s policy) Evicted(p *owner.Peer, now clock.Time) {
 	s.health.Evicted(holderOf(p), now)
+	s.countAnswers(p.Stage)
 }
 
 func (s policy) Changed(g *owner.Generation) { s.noteChange(g) }

@@ -55,8 +55,6 @@ type Config struct {
 	CellSize cells.Size
 	// ClockStart is as in owner.Config.
 	ClockStart time.Duration
-	// ReadDirectory starts a fresh read of the stages' names, and must not block. [Gateway.TakeDirectory] follows, even if it fails.
-	ReadDirectory func()
 	// WhyUnreachable gives the cause of the latest failed dial of an address, or "". It may be nil.
 	WhyUnreachable func(address string) string
 	// DeliveryWait is how long tokens wait to be sent to clients. It may be nil.
@@ -86,7 +84,6 @@ type Gateway struct {
 	scope     scope
 	contacts  [][]link.Peer // see relay.Cell
 	spare     spare
-	news      news
 	admission admission
 	ledger    blame.Ledger
 	warnings  []*wire.Warning // unsent
@@ -95,13 +92,14 @@ type Gateway struct {
 	searches  map[uint64]*search // by generation
 	questions questions
 
+	introductions introductions
+
 	changed          []*owner.Generation
 	unrouted         []*owner.Generation // see awaitsVisit
 	linkLines        []*linkLine
 	round            round
 	tickedAt, tickAt clock.Time
 	surveyedAt       clock.Time
-	searchesDue      clock.Time
 	restUntil        clock.Time // see Ticked
 	exposed          int
 	visits           int
@@ -124,7 +122,6 @@ func New(config Config) *Gateway {
 		view: view{byName: map[string]*listing{}, byInstance: map[uint64]*listing{}}, admission: newAdmission(config.Spec),
 		sentAway: map[departure]clock.Time{}, searches: map[uint64]*search{},
 		questions: questions{budget.New(askBurst, askEvery), make([]stageQuestions, config.Spec.Stages)},
-		news:      news{reads: budget.New(readBurst, readEvery)},
 	}
 	s.fleet.NoZoneReserve, s.fleet.ByName = config.NoZoneReserve, config.ByName
 	s.scope, s.Relay = newScope(config.CellSize, config.Spec.Stages), relay.New(cell{s})

@@ -45,8 +45,10 @@ type listing struct {
 	reconciledAt clock.Time
 	longCall     time.Duration // see noteCall
 	longCallAt   clock.Time
-	// It has been sent its stage's questions up to asked, and is no longer waited for up to answered.
+	// It has been sent its stage's questions up to asked, and has answered up to answered.
 	asked, answered uint64
+	briefing        briefing
+	jurors          []link.Peer // see introduceJurors
 }
 
 func listingOf(p *owner.Peer) *listing {
@@ -64,6 +66,7 @@ func peerOf(h *health.Holder) *owner.Peer {
 // Apply takes changes from the directory.
 func (s *Gateway) Apply(changes []directory.Change, now clock.Time) {
 	for _, change := range changes {
+		s.introductions.noteViewed(change)
 		s.unlist(change.Name)
 		s.note(change, now)
 	}
@@ -154,10 +157,15 @@ func (s *Gateway) settleView(now clock.Time) {
 	s.fleet.Divided = s.scope.Count() > 1
 	s.fleet.Set(holders, s.health.Machines(), rank, gateways)
 	s.findDisputes()
+	s.viewChanged(now)
 	s.tickBy(now, now)
 }
 
 func (s *Gateway) list(record directory.Record, info roster.Info, now clock.Time) {
+	s.listAs(record.Name, s.scope.Find(record.Name), record, info, now)
+}
+
+func (s *Gateway) listAs(name string, process *cells.Process, record directory.Record, info roster.Info, now clock.Time) {
 	v := &s.view
 	l := v.byInstance[record.Instance]
 	if l == nil {
@@ -175,10 +183,10 @@ func (s *Gateway) list(record directory.Record, info roster.Info, now clock.Time
 		l.peer.Address, l.Name = link.PeerOf(record), record.Name
 	}
 	l.names++
-	l.process = s.scope.Find(record.Name)
+	l.process = process
 	l.NoteDrain(info.Draining)
 	v.cordon(l)
-	v.byName[record.Name] = l
+	v.byName[name] = l
 }
 
 // Peers returns the owner's end of every listed holder.

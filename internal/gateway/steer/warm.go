@@ -21,7 +21,7 @@ func (s *Gateway) findWarm(request *placement.Request, earlier owner.Whereabouts
 			// one permit, where giving up the holder's state may cost a rebuild.
 			holder, standby := s.earlierHolders(earlier, stage)
 			switch {
-			case holder != nil && holder.Verdict <= health.Suspect && !holder.Link.Revoked():
+			case holder != nil && mayAnswer(holder) && holder.Verdict != health.Barred:
 				request.Warm[stage] = holder
 			case standby != nil && standby.Verdict <= health.Draining:
 				request.Warm[stage] = standby

@@ -140,6 +140,8 @@ type Holder struct {
 	reports   reports
 	cpu       cpuMeter
 
+	introductions introductions
+
 	copyWindows map[*link.Session]*copyWindow
 	unheard     map[*link.Session]clock.Time // see checkLinks
 }
@@ -245,6 +247,8 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		return h.bind(h.ownerOf(s, now), m, now)
 	case *wire.Locate:
 		h.locate(h.ownerOf(s, now), m, now)
+	case *wire.Introductions:
+		h.introductions.add(m)
 	case *wire.Warm:
 		h.links.Open(m.Peer, now)
 	case *wire.Yield:

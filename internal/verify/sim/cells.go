@@ -67,10 +67,11 @@ func (c *client) cellsReached() int {
 	return max(len(reached), 1)
 }
 
-// resultsLimit is how long a stage may keep an ended stream's results. A relayed one's wait for a front that may be frozen.
+// resultsLimit is how long a stage may keep an ended stream's results. A relayed one's wait for a front that may be frozen,
+// and those of a gateway that was cut off for another.
 func (w *world) resultsLimit() time.Duration {
 	relayed := func(p *process) bool { return p.owner != nil && p.owner.Stats().Cells > 1 }
-	if slices.ContainsFunc(w.processes, relayed) {
+	if slices.ContainsFunc(w.processes, relayed) || slices.ContainsFunc(w.clients, func(c *client) bool { return c.cutOff }) {
 		return absenceLimit
 	}
 	return freeLimit

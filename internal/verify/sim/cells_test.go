@@ -12,6 +12,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -56,6 +57,10 @@ func (p *process) lists(stage *process) bool {
 	return slices.ContainsFunc(p.owner.Peers(), func(peer *owner.Peer) bool { return peer.Address.Instance == stage.links.Instance() })
 }
 
+func (w *world) holderOf(peer link.Peer) *process {
+	return w.pick(func(p *process) bool { return p.holder != nil && p.links.Instance() == peer.Instance })
+}
+
 func (s *script) stagesOf(cell int) []*process { return s.stagesWhere(s.gatewaysOf(cell)[0].lists) }
 
 func (s *script) streamingVia(gateway *process, tokens int) *client {
@@ -87,10 +92,16 @@ func (s *script) relayedTurn() (c *client, back *process) {
 func TestEachGatewayListsOnlyItsCell(t *testing.T) {
 	s := newCells(t)
 	for _, p := range s.processes {
-		want := 2
+		want := jury.MaxJurors // two of its cell, and three more
 		if p.owner != nil {
 			want = 6
 			p.links.Each(func(s *link.Session) { want += int(min(s.Juror().ID, 1)) }) // gateways are on each other's juries
+			p.links.Each(func(s *link.Session) {
+				if stage := p.world.holderOf(s.Peer()); stage != nil && !p.lists(stage) { // and on those of stages
+					want++
+				}
+			})
+			s.expect(len(p.owner.Peers()) == 6, "%v lists %d stages", p, len(p.owner.Peers()))
 		}
 		s.expect(p.links.Sessions() == want, "%v has %d links, want %d", p, p.links.Sessions(), want)
 	}

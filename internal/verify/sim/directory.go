@@ -158,8 +158,6 @@ type view struct {
 	told    map[string]lease
 	pending bool
 	stale   int // faults that hold its watch up
-	// readsTake is added to each fresh read.
-	readsTake time.Duration
 }
 
 // refreshView tells a gateway, after a delay, how the directory differs from its view. Changes
@@ -186,24 +184,6 @@ func (p *process) readView(delay time.Duration) {
 				p.refreshView() // more may have changed during a pause, or the wait for a core
 			}
 		})
-	})
-}
-
-// readDirectory does not go by the watch, and so a fault of that alone does not hold it up.
-func (p *process) readDirectory() {
-	w := p.world
-	w.after(w.latency+p.view.readsTake, func() {
-		var entries []directory.Entry
-		for _, name := range slices.Sorted(maps.Keys(w.directory.leases)) {
-			if l := w.directory.leases[name]; l.mark == nil {
-				entries = append(entries, directory.Entry{Record: l.Record})
-			}
-		}
-		var err error
-		if !w.directory.reachable(p) {
-			entries, err = nil, errInjected
-		}
-		w.after(w.latency, func() { p.turn(func(now clock.Time) { p.owner.TakeDirectory(entries, err, now) }) })
 	})
 }
 

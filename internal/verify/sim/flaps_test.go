@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/steer"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // longLease outlasts every cut here, so that no stage loses its work with its name.
@@ -137,10 +136,12 @@ func TestLongCutOfASharedMachineCostsNoStageItsWork(t *testing.T) {
 }
 
 // A lone gateway is its own jury, so its lease shows nothing.
-func TestKnownLongCutOfALoneGatewaysSharedMachineCostsStagesTheirWork(t *testing.T) {
+func TestLongCutOfALoneGatewaysSharedMachineCostsNoStageItsWork(t *testing.T) {
 	t.Parallel()
 	lost := cutSharedMachine(func(*world, *process) func() { return func() {} })
-	known.Fails(t, "lone-gateways-cut-redoes-steps", atMost("evictions", lost, 0))
+	if measured(t, "%d stages lost their work", lost); lost > 0 {
+		t.Error("want none")
+	}
 }
 
 // cutSharedMachine returns how many stages lose their work in ten runs, each with a cut of 4 s and another fault as long.

@@ -38,7 +38,7 @@ var cellsMutants = []policyMutant{
 		{"gateway/relay/backs.go", "b.delay <= bidTime && ", ""},
 	}},
 	{"results wait for a frozen front", "TestRelayedStreamGoesOnAfterItsFrontsPause", []patch{
-		{"stage/holder/remnants.go", "if m.Relayed {", "if false {"},
+		{"stage/holder/remnants.go", "if m.HeldUp {", "if false {"},
 	}},
 	{"a silent front", "TestRelayedGenerationEndsWithItsFront", []patch{
 		{"gateway/relay/fronts.go", "frontSilence = 1800", "frontSilence = 2100"},

@@ -133,7 +133,7 @@ func (w *world) startGateway(index int) *process {
 	p := w.newProcess(roster.GatewayName(index), roster.Info{Role: roster.Gateway, Replica: index}, "")
 	p.owner = steer.New(steer.Config{
 		Spec: w.spec, Permit: w.permit, Standby: w.standby, MaxGenerations: cmp.Or(w.maxGenerations, 1000), ByName: !w.regroups, CellSize: w.cellSize,
-		Random: w.random, Audit: p, Logger: quiet, ReadDirectory: p.readDirectory, ClockStart: w.now - p.clock(),
+		Random: w.random, Audit: p, Logger: quiet, ClockStart: w.now - p.clock(),
 	})
 	p.info.Series = p.owner.Series()
 	p.machine, p.view.told = p.owner, map[string]lease{}
