@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
 const (
@@ -227,7 +227,7 @@ func (g *Gateway) noteGateways(changes []directory.Change, now clock.Time) {
 		delete(g.openGateways, change.Name)
 		info, ok := roster.Decode(change.Record)
 		if !change.Gone && ok && info.Role == roster.Gateway && !info.Draining {
-			other.compatible = info.Model == g.fingerprint && info.Protocol == link.Protocol
+			other.compatible = info.Model == g.fingerprint && info.Protocol == wire.Protocol
 			g.openGateways[change.Name] = other
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/roster"
@@ -17,6 +16,7 @@ import (
 	"fernhollow.example/baton/internal/sys/release"
 	"fernhollow.example/baton/internal/sys/spool"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
 
@@ -60,7 +60,7 @@ func (p *process) prepare(config Node, m Model, info roster.Info) (spec model.Sp
 	// The state machines log under the node's lock.
 	p.config.Logger, p.flushLog = spool.Logger(p.config.Logger)
 	info.ModelName, info.Release = spec.Name, release.Version()
-	info.Model, info.Stages, info.Protocol = roster.Fingerprint(spec), spec.Stages, link.Protocol
+	info.Model, info.Stages, info.Protocol = roster.Fingerprint(spec), spec.Stages, wire.Protocol
 	info.Host, info.Zone, info.PID = p.config.Host, p.config.Zone, os.Getpid()
 	p.info, p.done = info, make(chan struct{})
 	if config.AuditDir != "" {
@@ -69,7 +69,7 @@ func (p *process) prepare(config Node, m Model, info roster.Info) (spec model.Sp
 	return spec, err
 }
 
-func (p *process) recorder() record.Recorder {
+func (p *process) recorder() record.Log {
 	if p.audit == nil {
 		return nil
 	}
@@ -79,7 +79,7 @@ func (p *process) recorder() record.Recorder {
 func (p *process) listen(m machine, answer func(node.Question) ([]byte, error)) (err error) {
 	p.node, err = node.New(node.Config{
 		Directory: p.config.Directory, Transport: p.config.Transport, Listen: p.config.Listen, Advertise: p.config.Advertise,
-		Logger: p.config.Logger, Audit: p.audit, Meta: p.info.Encode(), Load: m.Live, Answer: answer,
+		Logger: p.config.Logger, Audit: p.recorder(), Meta: p.info.Encode(), Load: m.Live, Answer: answer,
 		Reclaim: true, Displaced: p.displaced, Juror: p.juror,
 	}, m)
 	if err != nil {

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // This file follows the other versions of the gateway's model, which run beside it during an upgrade.
@@ -55,7 +55,7 @@ func (g *Gateway) noteVersions(changes []directory.Change) {
 		}
 		switch {
 		case change.Gone || !ok:
-		case info.ModelName != g.spec.Name || other.version == version{g.fingerprint, link.Protocol}:
+		case info.ModelName != g.spec.Name || other.version == version{g.fingerprint, wire.Protocol}:
 		case info.Role == roster.Gateway:
 			g.others.gateways[change.Name] = other
 		default:

@@ -14,8 +14,8 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/key"
 	"fernhollow.example/baton/transport/tcp"
 )
@@ -147,7 +147,7 @@ func TestADrainFinishesTheStreamsThatTLSKeepsFromBeingPassedOn(t *testing.T) {
 	for stage := range c.model.Spec().Stages {
 		c.startStage(baton.StageConfig{Stage: stage})
 	}
-	c.listOlderGateway("open", func(info *roster.Info) { info.Protocol, info.Model = link.Protocol, "other weights" })
+	c.listOlderGateway("open", func(info *roster.Info) { info.Protocol, info.Model = wire.Protocol, "other weights" })
 	c.wantNoHandOff(baton.GatewayConfig{URL: "http://10.0.0.1:8080"})
 }
 

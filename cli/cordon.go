@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/typo"
 	"fernhollow.example/baton/internal/operate/control"
 	"fernhollow.example/baton/internal/operate/status"
+	"fernhollow.example/baton/internal/wire"
 )
 
 const progressInterval = 500 * time.Millisecond
@@ -100,7 +100,7 @@ func unknownPlace(report status.Report, place control.Place) error {
 // needControls refuses a change that some gateway would ignore.
 func needControls(report status.Report) error {
 	for _, gateway := range report.Gateways {
-		if gateway.Protocol < link.Protocol {
+		if gateway.Protocol < wire.Protocol {
 			return fmt.Errorf("%s runs an earlier version of baton: finish the upgrade first", gateway.Name)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
-	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/wire"
 )
 
 const (
@@ -58,7 +58,7 @@ func (p *pulses) serve(w http.ResponseWriter, r *http.Request, answered func()) 
 	}
 	setStreamHeaders(w, "application/x-ndjson")
 	w.Header().Set(processHeader, p.process)
-	w.Header().Set(protocolHeader, strconv.Itoa(link.Protocol))
+	w.Header().Set(protocolHeader, strconv.Itoa(wire.Protocol))
 	ticker := time.NewTicker(pulseInterval)
 	defer ticker.Stop()
 	for first := true; r.Method != http.MethodHead; first = false {

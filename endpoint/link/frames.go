@@ -8,7 +8,7 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// Protocol is the version of these frames and of the messages in package wire.
+// Protocol is the version of these frames, whatever messages they carry.
 // Nodes of different versions refuse each other.
 const Protocol = 5
 

@@ -21,7 +21,6 @@ import (
 	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/transport"
 )
 
@@ -53,7 +52,7 @@ type Config struct {
 	Logger    *slog.Logger
 	// Audit may be nil. It is the record that the machine writes to, and the node commits it before
 	// anything is sent and at the end of every turn.
-	Audit *audit.File
+	Audit record.Log
 	// Meta describes the node in the directory, and Load is its figure there. Load runs under the lock.
 	Meta []byte
 	Load func() int

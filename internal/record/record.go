@@ -116,3 +116,9 @@ type Event struct {
 type Recorder interface {
 	Record(Event)
 }
+
+// Log is a Recorder that holds its events back until Commit.
+type Log interface {
+	Recorder
+	Commit()
+}

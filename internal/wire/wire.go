@@ -1,7 +1,7 @@
 // Package wire is the messages that owners and holders exchange over links.
 //
 // A message is one byte of kind, then its fields in the order of its fields method. Changing any
-// of that changes link.Protocol. A generation goes:
+// of that changes [Protocol]. A generation goes:
 //
 //	owner                holder of stage s            holder of stage s+1
 //	Bind ------------------> |  ------------------------> |
@@ -21,6 +21,13 @@ import (
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/codec"
+)
+
+// Protocol is the pipeline's version. Each node lists its own in the directory, and works only with
+// its like. A change to these messages raises the revision, and leaves other users of links alone.
+const (
+	Protocol = link.Protocol + revision
+	revision = 0
 )
 
 // Message is one of the types in this package, by pointer.

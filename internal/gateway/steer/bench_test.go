@@ -55,7 +55,7 @@ func newHealthyFleet(stages int, size cells.Size) *healthyFleet {
 
 func (f *healthyFleet) claim(name string, info roster.Info) directory.Change {
 	f.instances++
-	info.Model, info.Protocol = f.fingerprint, link.Protocol
+	info.Model, info.Protocol = f.fingerprint, wire.Protocol
 	return directory.Change{Record: directory.Record{Name: name, Instance: f.instances, Meta: info.Encode()}}
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/budget"
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/roster"
@@ -49,7 +48,7 @@ func (s *Gateway) TakeDirectory(entries []directory.Entry, err error, now clock.
 			continue
 		}
 		info, ok := roster.Decode(e.Record)
-		if ok && info.Role == roster.Stage && info.Model == s.fingerprint && info.Protocol == link.Protocol && s.view.alike(info) {
+		if ok && info.Role == roster.Stage && info.Model == s.fingerprint && info.Protocol == wire.Protocol && s.view.alike(info) {
 			n.unlisted = append(n.unlisted, stranger{e.Record, info})
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // view is the part of the directory that the gateway uses. See scope.go.
@@ -105,9 +106,9 @@ func (s *Gateway) note(change directory.Change, now clock.Time) {
 	info, ok := roster.Decode(change.Record)
 	switch {
 	case change.Gone || !ok || info.Stage < 0:
-	case info.Model != s.fingerprint || info.Protocol != link.Protocol:
+	case info.Model != s.fingerprint || info.Protocol != wire.Protocol:
 		s.config.Logger.Warn("not using a node with other model settings or another protocol version",
-			"name", change.Name, "model", info.Model, "want_model", s.fingerprint, "protocol", info.Protocol, "want_protocol", link.Protocol)
+			"name", change.Name, "model", info.Model, "want_model", s.fingerprint, "protocol", info.Protocol, "want_protocol", wire.Protocol)
 	case info.Stage < s.config.Spec.Stages:
 		s.scope.Put(change.Record, info, now)
 		if info.Role == roster.Gateway {

@@ -102,7 +102,7 @@ func (w *world) newProcess(name string, info roster.Info, address string) *proce
 		unleased: []span{{w.now, clock.Never}},
 		offset:   time.Minute + w.upTo(time.Hour), ppm: oneOf[int64](w.random, -maxDriftPPM, 0, maxDriftPPM),
 	}
-	p.info.Model, p.info.Protocol = roster.Fingerprint(w.spec), link.Protocol
+	p.info.Model, p.info.Protocol = roster.Fingerprint(w.spec), wire.Protocol
 	if address == "" {
 		p.address = fmt.Sprint("p", p.pid)
 	}
