@@ -1,0 +1,90 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/directory/etcd/member"
+	"fernhollow.example/baton/examples/internal/othermodule"
+	"fernhollow.example/baton/key"
+)
+
+func TestCountsEachCallOnceThroughMovesAndKills(t *testing.T) {
+	program, dir := othermodule.Build(t), t.TempDir()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	secret, keyFile, address := key.Generate(), filepath.Join(dir, "key"), freeAddress()
+	must(0, secret.Save(keyFile))
+	directory := must(member.Start(ctx, member.Config{
+		Name: "only", DataDir: filepath.Join(dir, "data"), ClientAddress: address, PeerAddress: freeAddress(),
+		TLS: secret.TLS(), Logger: slog.New(slog.DiscardHandler),
+	}))
+	defer directory.Close()
+	start := func(args ...string) (command *exec.Cmd, ask func() (line string, ok bool)) {
+		command = exec.CommandContext(ctx, program, append([]string{keyFile, address}, args...)...)
+		command.Stderr = t.Output()
+		input, lines := must(command.StdinPipe()), bufio.NewScanner(must(command.StdoutPipe()))
+		must(0, command.Start())
+		t.Cleanup(func() { _ = command.Wait() })
+		return command, func() (string, bool) {
+			_, _ = fmt.Fprintln(input)
+			ok := lines.Scan()
+			return lines.Text(), ok
+		}
+	}
+
+	var adders sync.WaitGroup
+	var counts sync.Map
+	var calls atomic.Int64
+	var stop atomic.Bool
+	for range 8 {
+		_, add := start("add", "-")
+		adders.Go(func() {
+			for !stop.Load() {
+				count, ok := add()
+				if _, seen := counts.LoadOrStore(count, true); !ok || seen {
+					t.Errorf("an adder has failed, or got the count %q a second time", count)
+					return
+				}
+				calls.Add(1)
+			}
+		})
+	}
+	holder, serving := start("serve", filepath.Join(dir, "ids"))
+	serving()
+	move, kill := syscall.SIGTERM, syscall.SIGKILL
+	for _, signal := range []syscall.Signal{move, move, kill, move, kill, move, move} {
+		spare, serving := start("serve", filepath.Join(dir, "ids"))
+		for enough := calls.Load() + 200; calls.Load() < enough && !t.Failed(); {
+			time.Sleep(time.Millisecond)
+		}
+		began := time.Now()
+		must(0, holder.Process.Signal(signal))
+		serving()
+		t.Logf("%v: the spare serves after %v", signal, time.Since(began))
+		holder = spare
+	}
+	stop.Store(true)
+	adders.Wait()
+	for count := range calls.Load() {
+		if _, seen := counts.Load(fmt.Sprint(count + 1)); !seen {
+			t.Fatalf("none of %d calls got the count %d", calls.Load(), count+1)
+		}
+	}
+}
+
+func freeAddress() string {
+	listener := must(new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	return listener.Addr().String()
+}
