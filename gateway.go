@@ -149,6 +149,8 @@ type GatewayConfig struct {
 	OnRecovery func(Recovery)
 	// OnEnd gets the trace of each generation that ends.
 	OnEnd func(Trace)
+	// TraceGaps fills [Trace.Gaps] in. It is off because the history does not keep them; see journal/telemetry.md.
+	TraceGaps bool
 	// OnLookup answers [Lookup] for a generation that has ended. It runs with no lock held.
 	OnLookup func(id string) []Trace
 	// OnSearch takes the place of OnLookup for a store that can fail. If nothing is found, [Lookup]

@@ -40,6 +40,8 @@ type Request struct {
 	CacheSalt string
 	// ClientName and RequestID go into the request's trace, and [Lookup] finds it by RequestID.
 	ClientName, RequestID string
+	// Caller goes into the trace too.
+	Caller TraceContext
 
 	// Resumable allows [Stream.AppendCursor].
 	Resumable bool

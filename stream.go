@@ -65,7 +65,7 @@ func newStream(g *Gateway, request *Request, place cursor, brought receipt) *Str
 		hasCursor:  request.KeepsStartCursor || request.Cursor != "",
 		tokens:     make([]Token, 0, min(request.MaxTokens, 256)),
 		story: story{
-			id: place.id, requestID: request.RequestID, clientName: request.ClientName,
+			id: place.id, requestID: request.RequestID, clientName: request.ClientName, caller: request.Caller,
 			promptTokens: len(request.Prompt), seenTokens: len(request.Seen),
 		},
 	}
@@ -234,6 +234,9 @@ func (k *sink) Token(token Token, note []byte, now clock.Time) {
 		k.countPrompt(-1)
 	} else if wait.length() > k.longest.length() {
 		k.longest, k.story.gapSlowest = wait, k.slowest(wait)
+	}
+	if !first && k.gateway.config.TraceGaps {
+		k.noteGap(wait)
 	}
 	if k.recovering > 0 {
 		k.recoverBy(wait)

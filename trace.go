@@ -59,7 +59,14 @@ type Trace struct {
 	// FirstToken is the wait from acceptance, and LongestGap the longest wait since.
 	FirstToken Wait `json:"first_token,omitzero"`
 	LongestGap Wait `json:"longest_gap,omitzero"`
+	// Gaps are the latest 256 waits between tokens that stood out, or came with a move. See [GatewayConfig.TraceGaps].
+	Gaps []Wait `json:"-"`
+	// Caller is the request's.
+	Caller TraceContext `json:"-"`
 }
+
+// TraceContext names a caller's span, by the W3C's headers of these names.
+type TraceContext struct{ TraceParent, TraceState string }
 
 // Placement is a holder.
 type Placement struct {
@@ -91,6 +98,8 @@ type story struct {
 	ahead                    prompts // at acceptance
 	route                    []link.Identity
 	moves                    []Move
+	gaps                     []span
+	caller                   TraceContext
 	preemptions              []Preemption
 	firstSlowest, gapSlowest Slowest // at the ends of those waits
 }
@@ -112,7 +121,7 @@ func (k *sink) trace() Trace {
 	t := Trace{
 		ID: k.story.id.String(), Gateway: k.story.gateway, Began: k.story.began, PromptTokens: k.story.promptTokens,
 		Tokens: k.seen + len(k.tokens), Outcome: "running", Moves: slices.Clone(k.story.moves),
-		RequestID: k.story.requestID, Client: k.story.clientName, CachedTokens: k.cached,
+		RequestID: k.story.requestID, Client: k.story.clientName, Caller: k.story.caller, CachedTokens: k.cached,
 		Preemptions: slices.Clone(k.story.preemptions),
 		Model:       k.gateway.spec.Name, ModelVersion: k.gateway.fingerprint, Resumes: int(k.cursor.resumes), SeenTokens: k.story.seenTokens,
 	}
@@ -126,6 +135,7 @@ func (k *sink) traceWithWaits(now clock.Time) Trace {
 	k.gateway.notePause(now)
 	t := k.trace()
 	t.FirstToken, t.LongestGap = k.waits(now)
+	t.Gaps = k.gaps(now)
 	return t
 }
 

@@ -128,6 +128,32 @@ func (k *sink) waits(now clock.Time) (first, longest Wait) {
 	return k.explain(span{story.beganAt, story.firstAt}, story.firstSlowest, story.promptCause(k.reused)), k.explain(gap, slowest, nil)
 }
 
+func (k *sink) noteGap(gap span) {
+	if k.recovering > 0 || k.standsOut(gap) {
+		k.story.gaps = append(k.story.gaps[max(len(k.story.gaps)+1-maxMoves, 0):], gap)
+	}
+}
+
+// standsOut compares a gap with the earlier ones, since every token of a slow model takes a notable time.
+func (k *sink) standsOut(gap span) bool {
+	earlier := time.Duration(max(len(k.tokens)-1, 1))
+	return gap.length() >= notableWait+(gap.from-k.story.firstAt)/earlier
+}
+
+// gaps includes the one that is still open.
+func (k *sink) gaps(now clock.Time) (gaps []Wait) {
+	if !k.gateway.config.TraceGaps || len(k.tokens) == 0 {
+		return nil
+	}
+	for _, gap := range k.story.gaps {
+		gaps = append(gaps, k.explain(gap, Slowest{}, nil))
+	}
+	if open := (span{k.lastAt, now}); k.standsOut(open) {
+		gaps = append(gaps, k.explain(open, k.slowest(open), nil))
+	}
+	return gaps
+}
+
 // slowest must be called as a wait ends, or while it lasts: only the latest reports are kept.
 func (k *sink) slowest(wait span) (slowest Slowest) {
 	if wait.length() < leastSlowStep {

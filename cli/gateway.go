@@ -122,6 +122,11 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	}
 	config.Folder = filepath.Join(watched.dir, "jurors")
 	logEndings(&config)
+	stopTraces, err := exportTraces(ctx, &config)
+	if err != nil {
+		return err
+	}
+	defer stopTraces()
 	meter, stopMeter, err := c.openUsage(&config, watched)
 	if err != nil {
 		return err

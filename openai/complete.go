@@ -162,6 +162,7 @@ func (s *Server) start(c *completion, r *http.Request, account *account, usedRes
 	c.Client, c.ClientName, c.Weight = account.client, account.name, account.weight
 	c.Contested = !account.alone
 	c.RequestID, c.Cursor = requestID(r), r.Header.Get(cursorHeader)
+	c.Caller = baton.TraceContext{TraceParent: r.Header.Get("Traceparent"), TraceState: r.Header.Get("Tracestate")}
 	c.KeepsStartCursor = r.Header.Get(startHeader) == "keep"
 	if c.Resumable || c.Cursor != "" {
 		c.Format = c.format(s.spelling())

@@ -43,6 +43,7 @@ func (r *request) readPrompt(f *fields, spec model.Spec, tokenizer model.Tokeniz
 	switch {
 	case err != nil:
 		f.fail(err)
+	case r.onlyCounts:
 	case len(tokens) == 0:
 		f.fail(badField(name, "invalid_value", "is empty"))
 	case len(tokens) >= spec.MaxPositions:

@@ -22,6 +22,7 @@ const (
 type request struct {
 	baton.Request
 	chat, stream    bool
+	onlyCounts      bool // it will not run, so its prompt may have any length
 	stops           [][]byte
 	stopTokens      []model.Token
 	hasNames        bool // some message has a name
@@ -39,6 +40,14 @@ type request struct {
 func (r *request) wantsEvents() bool { return r.stream && (r.response == nil || r.response.Stream) }
 
 func readRequest(f *fields, chat bool, spec model.Spec, tokenizer model.Tokenizer) (*request, error) {
+	r := &request{chat: chat}
+	if err := r.read(f, spec, tokenizer); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *request) read(f *fields, spec model.Spec, tokenizer model.Tokenizer) error {
 	var name string
 	if !f.decode("model", "a string", &name) {
 		f.fail(badField("model", "missing_required_parameter", "is required; this cluster serves %q", spec.Name))
@@ -46,7 +55,7 @@ func readRequest(f *fields, chat bool, spec model.Spec, tokenizer model.Tokenize
 		f.fail(unknownModel(name, spec.Name))
 	}
 
-	r := &request{chat: chat, stream: f.boolean("stream"), tokenIDs: f.boolean("return_token_ids")}
+	r.stream, r.tokenIDs = f.boolean("stream"), f.boolean("return_token_ids")
 	r.Resumable = f.boolean("resumable") && r.stream
 	r.IgnoreEndOfText = f.boolean("ignore_eos")
 	r.Sampling = readSampling(f)
@@ -65,10 +74,7 @@ func readRequest(f *fields, chat bool, spec model.Spec, tokenizer model.Tokenize
 	if len(r.Seen) > r.MaxTokens {
 		f.fail(badField("seen_token_ids", "invalid_value", "has %d tokens, and max_tokens is %d", len(r.Seen), r.MaxTokens))
 	}
-	if err := f.finish(); err != nil {
-		return nil, err
-	}
-	return r, nil
+	return f.finish()
 }
 
 func readSampling(f *fields) model.Sampling {
@@ -134,12 +140,12 @@ func (r *request) readLength(f *fields, spec model.Spec) {
 	if current != 0 {
 		name = "max_completion_tokens"
 	}
-	fallback, room := defaultCompletionTokens, spec.MaxPositions-len(r.Prompt)
+	fallback, room := defaultCompletionTokens, max(spec.MaxPositions-len(r.Prompt), 0)
 	if r.chat {
 		fallback = defaultChatTokens
 	}
 	r.MaxTokens = cmp.Or(current, old, min(fallback, room))
-	if r.MaxTokens > room {
+	if r.MaxTokens > room && !r.onlyCounts {
 		f.fail(badField(name, "context_length_exceeded", "is %d and the prompt has %d tokens, which together pass the limit of %d positions",
 			r.MaxTokens, len(r.Prompt), spec.MaxPositions))
 	}

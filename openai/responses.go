@@ -12,12 +12,21 @@ import (
 
 // This file serves /v1/responses as a streamed chat, whose events package responses translates.
 
-func readResponseRequest(f *fields, spec model.Spec, tokenizer model.Tokenizer) (*request, error) {
+// translate turns the members of a request for a response into a chat's.
+func translate(f *fields) (*responses.Reply, error) {
 	chat, reply, err := responses.Translate(f.members)
 	if bad, ok := errors.AsType[*responses.FieldError](err); ok {
 		return nil, badField(bad.Field, bad.Code, "%s", bad.Complaint)
 	}
 	f.members = chat
+	return reply, nil
+}
+
+func readResponseRequest(f *fields, spec model.Spec, tokenizer model.Tokenizer) (*request, error) {
+	reply, err := translate(f)
+	if err != nil {
+		return nil, err
+	}
 	r, err := readRequest(f, true, spec, tokenizer)
 	if err != nil {
 		return nil, err

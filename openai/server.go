@@ -25,6 +25,7 @@ import (
 	"fernhollow.example/baton/internal/http/connlimit"
 	"fernhollow.example/baton/internal/http/requestid"
 	"fernhollow.example/baton/internal/http/responses"
+	"fernhollow.example/baton/internal/http/statuses"
 	"fernhollow.example/baton/model"
 )
 
@@ -43,7 +44,7 @@ type Config struct {
 	// [Server.SetKeys] gives keys names and weights, and changes them while the server runs.
 	APIKeys []string
 	Logger  *slog.Logger
-	// Operator gets every path that is not /v1/*, a probe or /pulse. API keys do not apply to it,
+	// Operator gets every path that is not /v1/*, /tokenize, a probe or /pulse. API keys do not apply to it,
 	// so it must check its own callers.
 	Operator http.Handler
 	// OnResume, if set, is called as a request with a cursor begins. A crowd of them may follow.
@@ -73,6 +74,7 @@ type Server struct {
 	connectionLimit func() int
 	mayParse        func(*account) bool
 	intake          *intake
+	errors          *statuses.Counts
 	arrivals        arrivals
 	targets         targets
 	tunnels         tunnels
@@ -103,6 +105,7 @@ func NewServer(config Config) *Server {
 		bodies:      newBodies(spec.MaxPositions),
 		connections: newConnections(logger),
 		intake:      newIntake(),
+		errors:      statuses.New(http.StatusBadRequest, http.StatusUnauthorized, http.StatusNotFound, http.StatusTooManyRequests, http.StatusServiceUnavailable),
 		targets:     targets{all: map[baton.OtherGateway]*target{}},
 		writers:     startWriters(config.Gateway.NoteDeliveryWait),
 	}
@@ -177,6 +180,8 @@ type Stats struct {
 	BodyBytes int64
 	// Keys are those that have been used, by name.
 	Keys []KeyStats
+	// Errors counts the API's requests that got an error's status.
+	Errors map[int]uint64
 }
 
 // Stats returns the present figures.
@@ -184,7 +189,7 @@ func (s *Server) Stats() Stats {
 	common, _ := s.bodies.memory.common.Usage()
 	reserve, _ := s.bodies.memory.reserve.Usage()
 	open, limit := s.connections.Count()
-	return Stats{Connections: open, ConnectionLimit: limit, BodyBytes: common + reserve, Keys: s.access.keyStats()}
+	return Stats{Connections: open, ConnectionLimit: limit, BodyBytes: common + reserve, Keys: s.access.keyStats(), Errors: s.errors.Read()}
 }
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
@@ -199,6 +204,9 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	answer := explain(err)
+	if inAPI(r.URL.Path) && r.Context().Err() == nil {
+		s.errors.Add(answer.status)
+	}
 	if answer.status == http.StatusTooManyRequests && r.Method == http.MethodPost {
 		s.pause.await(conn.Unpin)
 	}
@@ -214,12 +222,14 @@ func requestID(r *http.Request) string {
 	return id
 }
 
+func inAPI(path string) bool { return strings.HasPrefix(path, "/v1/") || path == tokenizePath }
+
 func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
 	path := r.URL.Path
 	if path == "/pulse" {
 		return s.pulse(w, r)
 	}
-	if !strings.HasPrefix(path, "/v1/") {
+	if !inAPI(path) {
 		return s.serveOperator(w, r)
 	}
 	if err := s.access.checkAPIBrowser(r); err != nil {
@@ -240,6 +250,8 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
 		return errUnknownKey
 	case path == "/v1/models" || strings.HasPrefix(path, "/v1/models/"):
 		return s.models(w, r)
+	case path == tokenizePath || path == inputTokensPath:
+		return s.count(w, r, account)
 	}
 	return unknownPath(path)
 }

@@ -179,3 +179,14 @@ func TestKeysAndHeadersPassThrough(t *testing.T) {
 		t.Errorf("the models are %s", got)
 	}
 }
+
+func TestCountsOfTokensAreTheGateways(t *testing.T) {
+	r := newRig(t)
+	for path, body := range map[string]string{"/tokenize": ask(messages), "/v1/responses/input_tokens": `{"model":"fake","input":"Hi"}`} {
+		want := do(t, http.MethodPost, r.gateway+path, body)
+		if want.status != http.StatusOK {
+			t.Errorf("%s: %s", path, want)
+		}
+		wantSame(t, path, do(t, http.MethodPost, r.proxy+path, body), want)
+	}
+}

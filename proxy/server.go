@@ -24,6 +24,7 @@ import (
 	"fernhollow.example/baton/internal/http/connlimit"
 	"fernhollow.example/baton/internal/http/requestid"
 	"fernhollow.example/baton/internal/http/resume"
+	"fernhollow.example/baton/internal/http/statuses"
 )
 
 const (
@@ -58,7 +59,7 @@ type Server struct {
 	keys     keyCheck
 	http     *http.Server
 	prompts  prompts
-	errors   errorCounts
+	errors   *statuses.Counts
 	shares   map[string]float64
 	logger   *slog.Logger
 
@@ -84,7 +85,7 @@ func NewServer(config Config) (*Server, error) {
 	s.shares, s.logger = config.Shares, logger
 	s.parsing = newParsing()
 	s.places, s.bodies = shares.New[keyDigest](s.limit), shares.New[keyDigest](bodyBudget)
-	s.errors.byStatus = map[int]uint64{429: 0, 502: 0, 503: 0} // from zero, so that the first of each shows as a rise
+	s.errors = statuses.New(http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable)
 	ctx, cutOff := context.WithCancelCause(context.Background())
 	s.cutOff, s.stopped = cutOff, ctx.Done()
 	s.http = &http.Server{
@@ -149,12 +150,14 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	}
 	if err := s.route(w, r); err != nil {
 		reply := s.speakForAll(explain(r.Context(), err))
-		if strings.HasPrefix(r.URL.Path, "/v1/") && r.Context().Err() == nil {
-			s.errors.add(reply.Status)
+		if inAPI(r.URL.Path) && r.Context().Err() == nil {
+			s.errors.Add(reply.Status)
 		}
 		writeReply(w, reply)
 	}
 }
+
+func inAPI(path string) bool { return strings.HasPrefix(path, "/v1/") || path == "/tokenize" }
 
 func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
 	switch p := r.URL.Path; {
@@ -162,7 +165,7 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
 		return newError(http.StatusLoopDetected, "proxy_loop", "one of the proxy's gateway URLs leads back to the proxy")
 	case p == "/health" || p == "/livez" || p == "/ready" || p == "/readyz":
 		return s.probe(w, r)
-	case !strings.HasPrefix(p, "/v1/") || path.Clean(p) != strings.TrimSuffix(p, "/"): // a gateway may clean it differently
+	case !inAPI(p) || path.Clean(p) != strings.TrimSuffix(p, "/"): // a gateway may clean it differently
 		return newError(http.StatusNotFound, "unknown_url",
 			"%.100q is not served; use /v1/completions, /v1/chat/completions, /v1/responses or /v1/models", p)
 	case s.draining.Load():

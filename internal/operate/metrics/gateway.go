@@ -71,6 +71,9 @@ func (s scrape) front(stats openai.Stats) {
 	s.add("http_connections", "Open connections of clients.", float64(stats.Connections))
 	s.add("http_connection_limit", "The most connections that the gateway takes.", float64(stats.ConnectionLimit))
 	s.add("http_body_bytes", "Memory held by large request bodies.", float64(stats.BodyBytes))
+	for status, count := range stats.Errors {
+		s.add("http_errors_total", "Requests to the API that got an error's HTTP status.", float64(count), "status", strconv.Itoa(status))
+	}
 	for _, key := range stats.Keys {
 		name := strings.ToValidUTF8(key.Name, "?")
 		add := func(metric, help string, value float64) { s.add(metric, help, value, "key", name) }
