@@ -21,4 +21,4 @@ The first rule made a span of each gap of 200 ms or more. With a model that take
 
 `/tokenize` and `/v1/responses/input_tokens` read their body with the code that reads a completion, so the counts cannot drift apart. Only the checks of length are left out, since an application counts a chat in order to cut it.
 
-With SmolLM2's tokenizer on a busy host, two letters took 1.3 ms, 4,000 tokens 9 ms and 40,000 tokens 130 ms. The first prompt of that size took 4.6 s; the cause was not traced.
+With SmolLM2's tokenizer on a busy host, two letters took 1.3 ms, 4,000 tokens 9 ms and 40,000 tokens 130 ms. The first prompt of that size took 4.6 s, since long prompts have a tokenizer process of their own, which starts with the first.

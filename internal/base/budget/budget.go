@@ -1,4 +1,8 @@
 // Package budget rations events by a clock that the caller reads, as protocol and policy must.
+//
+// Whatever a node sends because something is late takes from a budget that does not grow with the fleet:
+// polls, questions to witnesses, new connections, early reports and repeated asks. In a fleet that is
+// short of CPU everything is late, and without budgets that traffic would keep the shortage going.
 package budget
 
 import (
