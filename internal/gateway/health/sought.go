@@ -18,7 +18,14 @@ func (h *Holder) Seek(sought bool) {
 func (h *Holder) needed() bool { return h.sought || h.Link.Bound() }
 
 // judged reports whether the holder's silence is timed.
-func (h *Holder) judged() bool { return h.inUse() || h.needed() && !h.GivenUp() }
+func (h *Holder) judged() bool {
+	if h.inUse() {
+		return true
+	}
+	return h.needed() && h.dialed() && !h.GivenUp()
+}
+
+func (h *Holder) dialed() bool { return h.Link.Session() != nil && !h.Link.Session().Ended() }
 
 // noteLapse is for the end of a session. One that merely lapsed, as in a long cut of the gateway, says nothing of the holder.
 func (h *Holder) noteLapse(why link.Reason) {
