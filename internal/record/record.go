@@ -36,6 +36,8 @@ const (
 	Emitted
 	// Ended: the generation is over. Value is an [Ending].
 	Ended
+	// Told: the owner heard that Binding, of Stage, has Count positions of a long prompt or rebuild. Older records lack it.
+	Told
 )
 
 // Events of a holder. All have Generation, Stage and Binding. Most cover Count positions from From.

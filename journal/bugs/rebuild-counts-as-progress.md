@@ -18,6 +18,8 @@
 
 **A fourth shape** came as seed 19937. It was the second, at a stage before the last. The mark now rises with what was delivered at every stage, unless a later one began with those positions. The same test now also runs with two stages.
 
-**Still open,** as `untold-progress-counts-twice`. An owner never learns how far a lost binding got after its last message. If its heir needs long for those positions, they count again, and the ending comes late. Seed 81004277 once showed 35 s, on a network that never healed. `TestARebuildOfWhatALostHeirNeverToldOfIsNoProgress` shows 45 s, and is expected to fail.
+**One shape has no fix.** An owner never learns how far a lost binding got after its last message. If its heir needs long for those positions, they count again, and the ending comes late. Seed 81004277 once showed 35 s, on a network that never healed, and `TestARebuildOfWhatALostHeirNeverToldOfIsProgress` has 45 s.
 
 To the owner, an heir that was quick and one that had computed nothing look the same once they are cut off. So it must either let the second heir go on, or fail a prompt that advances through new positions. It does the first. More frequent reports would narrow the gap after a kill, and not after a cut.
+
+So no gateway can end the one request within 30 s and complete the other. The record now has what the owner was told, and the checker goes by that for a binding that was lost before the end of its rebuild.

@@ -174,7 +174,7 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Ready:
 		o.with(m.Binding, func(b *Binding) { o.takeReady(b, m, now) })
 	case *wire.Advanced:
-		o.with(m.Binding, func(b *Binding) { b.takeAdvanced(m, now) })
+		o.with(m.Binding, func(b *Binding) { o.takeAdvanced(b, m, now) })
 	case *wire.Secured:
 		o.with(m.Reader, func(b *Binding) { o.takeSecured(b, m, now) })
 	case *wire.Reused:

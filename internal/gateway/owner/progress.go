@@ -3,6 +3,7 @@ package owner
 import (
 	"slices"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -12,8 +13,9 @@ import (
 // stages have given up its state and kept only its results.
 
 // takeAdvanced counts a stage's new positions as progress if the later stages have them already.
-func (b *Binding) takeAdvanced(m *wire.Advanced, now clock.Time) {
+func (o *Owner) takeAdvanced(b *Binding, m *wire.Advanced, now clock.Time) {
 	g := b.generation
+	o.record(record.Event{Kind: record.Told, Stage: b.stage, Binding: b.id, Count: m.Length}, g, now)
 	madeAt, _ := b.peer.link.Bounds(m.At) // the news may have been long on its way
 	if b.restores(m.Length) {
 		g.progressAt = max(g.progressAt, madeAt)

@@ -45,6 +45,7 @@ type binding struct {
 	placed, current, lost, dropped clock.Time
 	cause                          record.Cause
 	heir                           uint64 // the binding that took it over
+	told                           int32  // see [record.Told]
 	// The owner's moments and the holder's, for what has to come before what.
 	wasPlaced, wasCrowned, wasLost moment
 	wasBound, hadSteps, wasFreed   moment
@@ -94,6 +95,8 @@ func (g *generation) add(p *Process, e *record.Event) {
 		if b := g.binding(e.Stage, e.Binding); b.lost == never {
 			b.lost, b.cause, b.wasLost = e.At, record.Cause(e.Value), p.last
 		}
+	case record.Told:
+		g.binding(e.Stage, e.Binding).told = int32(e.Count)
 	case record.Bound:
 		b := g.binding(e.Stage, e.Binding)
 		b.holder, b.wasBound = p, p.last

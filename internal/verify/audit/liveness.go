@@ -46,12 +46,12 @@ func (t *trial) progress() []clock.Time {
 	var times []clock.Time
 	highest, found, redone := map[int]int32{}, map[int]int32{}, map[int]int32{}
 	for _, b := range t.reigns {
-		high := highest[b.stage]
+		high, known := highest[b.stage], b.knownReach()
 		for _, e := range b.entries {
 			if e.kind == record.Produced && (e.to > high || e.to <= found[b.stage] && e.to > redone[b.stage] && e.at < t.firstToken()) {
 				high, times = max(high, e.to), append(times, e.at)
 			}
-			if e.kind == record.Produced && b.before != nil {
+			if e.kind == record.Produced && b.before != nil && e.to <= known {
 				redone[b.stage] = max(redone[b.stage], e.to)
 			}
 		}
@@ -72,15 +72,26 @@ func (t *trial) progress() []clock.Time {
 	return times
 }
 
+// knownReach is how far a binding got. Of one that was lost in its rebuild, the owner can know only what it was told,
+// and must take an heir's further positions for new ones.
+func (b *binding) knownReach() int32 {
+	reach := b.reach(record.Produced, never)
+	if b.lost != never && int(reach) <= b.resume {
+		return min(reach, b.told)
+	}
+	return reach
+}
+
 // appendRestored adds when a binding, or its heirs, first rebuilt each position of a state that was given up.
 func (b *binding) appendRestored(times []clock.Time) []clock.Time {
 	var high int32
 	for heir := b; heir != nil && b.restores > 0; heir = heir.after {
 		for _, e := range heir.entries {
 			if e.kind == record.Produced && e.to > high && int(e.to) <= b.restores {
-				high, times = e.to, append(times, e.at)
+				times = append(times, e.at)
 			}
 		}
+		high = max(high, heir.knownReach())
 	}
 	return times
 }
