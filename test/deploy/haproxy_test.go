@@ -137,9 +137,12 @@ func TestClientsReachOnlyTheAPIAndThePulse(t *testing.T) {
 			t.Errorf("%s gives %d", path, status)
 		}
 	}
-	request := must(http.NewRequestWithContext(t.Context(), http.MethodHead, "http://"+s.balancer()+"/pulse", nil))
+	if status, _ := s.get(s.balancer(), "/tokenize", ""); status != http.StatusUnauthorized {
+		t.Errorf("/tokenize with no key gives %d", status)
+	}
+	request := must(http.NewRequestWithContext(t.Context(), http.MethodHead, s.url(s.balancer(), "/pulse"), nil))
 	request.Header.Set("Authorization", "Bearer "+apiKey)
-	response, err := http.DefaultClient.Do(request)
+	response, err := s.client.Do(request)
 	check(err)
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {

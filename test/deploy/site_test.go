@@ -2,6 +2,8 @@ package deploy
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -26,6 +28,7 @@ type site struct {
 	folder   string
 	network  string // stands for "10.0.0."
 	token    string
+	client   *http.Client
 	settings []string // added to the environment file
 	gateways []*os.Process
 	units    [3]map[string]*os.Process // by machine and name
@@ -33,6 +36,7 @@ type site struct {
 
 func newSite(t *testing.T, settings ...string) *site {
 	s := &site{t: t, folder: t.TempDir(), network: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(256)), settings: settings}
+	s.client = http.DefaultClient
 	s.units = [3]map[string]*os.Process{{}, {}, {}}
 	key := filepath.Join(s.folder, "key")
 	must(exec.Command(program, "keygen", key).Output())
@@ -44,7 +48,7 @@ func newSite(t *testing.T, settings ...string) *site {
 // file returns a shipped file, with this site's addresses and folders.
 func (s *site) file(name string) string {
 	text := string(must(os.ReadFile(filepath.Join(shipped, name))))
-	return strings.NewReplacer("10.0.0.", s.network, "/etc/baton", s.folder, "bind :80", "bind "+s.balancer()).Replace(text)
+	return strings.NewReplacer("10.0.0.", s.network, "/etc/baton", s.folder, "bind :443", "bind "+s.balancer()).Replace(text)
 }
 
 func (s *site) balancer() string { return s.network + "100:8000" }
@@ -117,6 +121,7 @@ func (s *site) startAll() *site {
 	for machine := 1; machine <= 3; machine++ {
 		s.awaitStatus(s.address(machine, 8080), "/ready", http.StatusOK)
 	}
+	s.makeCertificate()
 	config := filepath.Join(s.folder, "haproxy.cfg")
 	check(os.WriteFile(config, []byte(s.file("haproxy.cfg")), 0o600))
 	s.run(exec.Command("haproxy", "-f", config))
@@ -124,15 +129,33 @@ func (s *site) startAll() *site {
 	return s
 }
 
+// makeCertificate gives the load balancer a certificate, and has the client trust it alone.
+func (s *site) makeCertificate() {
+	host, _, _ := strings.Cut(s.balancer(), ":")
+	bundle := must(exec.Command("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
+		"-subj", "/CN=baton", "-addext", "subjectAltName=IP:"+host, "-keyout", "-").Output())
+	check(os.WriteFile(filepath.Join(s.folder, "site.pem"), bundle, 0o600))
+	trusted := x509.NewCertPool()
+	trusted.AppendCertsFromPEM(bundle)
+	s.client = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: trusted}}}
+}
+
+func (s *site) url(address, path string) string {
+	if address == s.balancer() {
+		return "https://" + address + path
+	}
+	return "http://" + address + path
+}
+
 // get returns the status 0 if there is no answer.
 func (s *site) get(address, path, token string) (int, string) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), 5*time.Second)
 	defer cancel()
-	request := must(http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+path, nil))
+	request := must(http.NewRequestWithContext(ctx, http.MethodGet, s.url(address, path), nil))
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := s.client.Do(request)
 	if err != nil {
 		return 0, err.Error()
 	}
@@ -151,9 +174,9 @@ func (s *site) awaitStatus(address, path string, want int) {
 // complete sends a request through the load balancer. The fields come after the prompt, as the SDKs send them.
 func (s *site) complete(ctx context.Context, prompt, fields string) (*http.Response, error) {
 	body := fmt.Sprintf(`{"model": "fake", "prompt": %q, %s}`, prompt, fields)
-	request := must(http.NewRequestWithContext(ctx, http.MethodPost, "http://"+s.balancer()+"/v1/completions", strings.NewReader(body)))
+	request := must(http.NewRequestWithContext(ctx, http.MethodPost, s.url(s.balancer(), "/v1/completions"), strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+apiKey)
-	return http.DefaultClient.Do(request)
+	return s.client.Do(request)
 }
 
 // generations returns how many all gateways run.

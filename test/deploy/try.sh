@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Tries docs/guides/deploy.md with the files in deploy/, on four machines that are network namespaces.
-# It needs root, iproute2, haproxy, curl and bin/baton. With ETCD set to an etcd program it uses
+# It needs root, iproute2, haproxy, curl, openssl and bin/baton. With ETCD set to an etcd program it uses
 # that, with its own TLS files from openssl, in place of `baton directory`. With OLD set to an
 # earlier baton, it starts with that, and upgrades as for a change of protocol.
 #
@@ -44,6 +44,9 @@ make_network() {
 configure() {
 	"$baton" keygen "$work/key" >/dev/null
 	echo secret name=test >"$work/api-keys"
+	openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=baton -addext subjectAltName=IP:127.0.0.1 -keyout - >"$work/site.pem" 2>/dev/null
+	export CURL_CA_BUNDLE=$work/site.pem
+	sed "s|/etc/baton|$work|" deploy/haproxy.cfg >"$work/haproxy.cfg"
 	set -a
 	# shellcheck source=/dev/null
 	source <(sed "s|/etc/baton|$work|" deploy/baton.env)
@@ -101,7 +104,7 @@ serving() { status_has "$1/$1 stages, 3/3 gateways, 3/3 directory members"; }
 
 # ask TOKENS [MORE JSON] sends one streamed request through the load balancer, and never retries.
 ask() {
-	on front curl -sSN --fail --max-time 60 http://127.0.0.1/v1/completions -H 'Authorization: Bearer secret' \
+	on front curl -sSN --fail --max-time 60 https://127.0.0.1/v1/completions -H 'Authorization: Bearer secret' \
 		-d "{\"model\": \"fake\", \"prompt\": \"Hello\", \"max_tokens\": $1, \"stream\": true ${2:-}}"
 }
 
@@ -186,7 +189,7 @@ cut_after() {
 }
 
 refusal_is_a_gateways() {
-	on front curl -sS --max-time 5 http://127.0.0.1/v1/completions -H 'Authorization: Bearer secret' \
+	on front curl -sS --max-time 5 https://127.0.0.1/v1/completions -H 'Authorization: Bearer secret' \
 		-d '{"model": "fake", "prompt": "Hello"}' | grep no_live_stage
 }
 
@@ -194,7 +197,7 @@ refusal_is_a_gateways() {
 slow_body() {
 	local status
 	status=$(while sleep 1 && echo; do :; done | on front curl -s -o /dev/null -w '%{http_code}' --max-time 15 \
-		-X POST -T - -H 'Expect:' http://127.0.0.1/v1/completions) || true
+		-X POST -T - -H 'Expect:' https://127.0.0.1/v1/completions) || true
 	echo "a slow body got $status"
 	[[ $status == 408 ]]
 }
@@ -217,7 +220,7 @@ for machine in 1 2 3; do
 done
 await serving 12
 on front "$baton" status
-launch haproxy front haproxy -f deploy/haproxy.cfg
+launch haproxy front haproxy -f "$work/haproxy.cfg"
 await ask 1 >/dev/null 2>&1
 
 if [[ -v OLD ]]; then under_load upgrade_across_protocols; fi
