@@ -1,6 +1,7 @@
-# From an unpacked Linux archive: docker build -t baton -f deploy/kubernetes/Dockerfile .
-# A model that runs through --engine needs an image with a shell and that engine instead.
+# From an unpacked Linux archive, or from the source after "CGO_ENABLED=0 make build":
+#   docker build -t baton -f deploy/kubernetes/Dockerfile .
+# An engine's image needs the same entry point, and also /bin/sh and that engine.
 FROM scratch
-COPY baton /baton
+COPY bin/baton /baton
 USER 65532:65532
 ENTRYPOINT ["/baton"]

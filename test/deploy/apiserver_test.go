@@ -65,24 +65,25 @@ func (a apiServer) kubectl(input string, args ...string) (string, error) {
 
 func TestARealAPIServerTakesTheManifestsAndRefusesMistakes(t *testing.T) {
 	api := startAPIServer(t)
-	output, err := api.kubectl("", "apply", "--validate=strict", "--recursive", "-f", filepath.Join(shipped, "kubernetes"))
-	if want := len(readManifests(t).objects); err != nil || strings.Count(output, " created\n") != want {
+	manifests := must(render("-f", exampleValues, "--set", "monitoring.enabled=false")) + sidecar() // it lacks the Prometheus Operator's types
+	output, err := api.kubectl(manifests, "apply", "--validate=strict", "-f", "-")
+	if want := len(must(decode(manifests))); err != nil || strings.Count(output, " created\n") != want {
 		t.Fatalf("want %d objects created, got %v: %s", want, err, output)
 	}
 
 	// Only the first of these is a matter of types.
-	for _, mistake := range []struct{ file, right, wrong, complaint string }{
-		{"stages.yaml", "startupProbe", "startupprobe", "unknown field"},
-		{"stages.yaml", "{name: store, emptyDir", "{name: scratch, emptyDir", `Not found: "store"`},
-		{"stages.yaml", "limits: {memory: 6Gi}", "limits: {memory: 1Gi}", "less than or equal to memory limit"},
-		{"gateways.yaml", "status.podIP", "status.ip", "field label not supported"},
-		{"gateways.yaml", "maxSkew: 1", "maxSkew: 0", "must be greater than zero"},
-		{"examples/autoscaling.yaml", "&most 40", "&most 2", "maxReplicas"},
+	for _, mistake := range []struct{ right, wrong, complaint string }{
+		{"startupProbe", "startupprobe", "unknown field"},
+		{"{name: store, emptyDir", "{name: scratch, emptyDir", `Not found: "store"`},
+		{`"limits":{"memory":"6Gi"}`, `"limits":{"memory":"1Gi"}`, "less than or equal to memory limit"},
+		{"status.podIP", "status.ip", "field label not supported"},
+		{"maxSkew: 1", "maxSkew: 0", "must be greater than zero"},
+		{"maxReplicas: 40", "maxReplicas: 2", "maxReplicas"},
 	} {
-		text := strings.Replace(string(must(os.ReadFile(filepath.Join(shipped, "kubernetes", mistake.file)))), mistake.right, mistake.wrong, 1)
+		text := strings.Replace(manifests, mistake.right, mistake.wrong, 1)
 		output, err := api.kubectl(text, "apply", "--validate=strict", "--dry-run=server", "-f", "-")
 		if err == nil || !strings.Contains(output, mistake.complaint) {
-			t.Errorf("%s with %q gives %v: %s", mistake.file, mistake.wrong, err, output)
+			t.Errorf("%q gives %v: %s", mistake.wrong, err, output)
 		}
 	}
 }

@@ -2,13 +2,12 @@ package deploy
 
 import (
 	"maps"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	monitoring "github.com/prometheus-operator/prometheus-operator/pkg/apis/monitoring/v1"
 	apps "k8s.io/api/apps/v1"
 	autoscaling "k8s.io/api/autoscaling/v2"
 	core "k8s.io/api/core/v1"
@@ -21,45 +20,33 @@ import (
 // decode reads a manifest into Kubernetes' own types, and refuses any field that they lack.
 func decode(text string) ([]runtime.Object, error) {
 	scheme := runtime.NewScheme()
-	groups := runtime.NewSchemeBuilder(core.AddToScheme, apps.AddToScheme, policy.AddToScheme, autoscaling.AddToScheme)
+	groups := runtime.NewSchemeBuilder(core.AddToScheme, apps.AddToScheme, policy.AddToScheme, autoscaling.AddToScheme, monitoring.AddToScheme)
 	check(groups.AddToScheme(scheme))
 	decoder := serializer.NewCodecFactory(scheme, serializer.EnableStrict).UniversalDeserializer()
 
 	var objects []runtime.Object
-	for documents := strings.Split(text, "\n---\n"); len(documents) > 0; documents = documents[1:] {
-		object, _, err := decoder.Decode([]byte(documents[0]), nil, nil)
+	for document := range strings.SplitSeq(text, "\n---\n") {
+		object, _, err := decoder.Decode([]byte(document), nil, nil)
 		if err != nil {
 			return nil, err
 		}
-		if list, isList := object.(*core.List); isList {
-			for _, item := range list.Items {
-				documents = append(documents, string(item.Raw))
-			}
-		} else {
-			objects = append(objects, object)
-		}
+		objects = append(objects, object)
 	}
 	return objects, nil
 }
 
-// manifests is what the shipped files describe.
+// manifests is what the chart gives for examples/values.yaml, and the sidecar's example.
 type manifests struct {
-	objects  []runtime.Object
-	pods     map[string]core.PodTemplateSpec // by the name of their owner
-	settings map[string]map[string]string    // by the name of their config map
+	objects []runtime.Object
+	pods    map[string]core.PodTemplateSpec // by the name of their owner
 }
 
 func readManifests(t *testing.T) manifests {
 	t.Helper()
-	m := manifests{pods: map[string]core.PodTemplateSpec{}, settings: map[string]map[string]string{}}
-	for _, pattern := range []string{"kubernetes/*.yaml", "kubernetes/examples/*.yaml"} {
-		for _, file := range must(filepath.Glob(filepath.Join(shipped, pattern))) {
-			objects, err := decode(string(must(os.ReadFile(file))))
-			if err != nil {
-				t.Fatalf("%s: %v", file, err)
-			}
-			m.objects = append(m.objects, objects...)
-		}
+	m := manifests{pods: map[string]core.PodTemplateSpec{}}
+	var err error
+	if m.objects, err = decode(fullChart() + sidecar()); err != nil {
+		t.Fatal(err)
 	}
 	for _, object := range m.objects {
 		switch object := object.(type) {
@@ -67,20 +54,17 @@ func readManifests(t *testing.T) manifests {
 			m.pods[object.Name] = object.Spec.Template
 		case *apps.StatefulSet:
 			m.pods[object.Name] = object.Spec.Template
-		case *core.ConfigMap:
-			m.settings[object.Name] = object.Data
 		}
 	}
-	if len(m.pods) != 7 {
-		t.Fatalf("want members, gateways, four stages and an application, got %v", slices.Collect(maps.Keys(m.pods)))
+	if len(m.pods) != 11 {
+		t.Fatalf("want members, two models' gateways, six stages, proxies and an application, got %v", slices.Collect(maps.Keys(m.pods)))
 	}
 	return m
 }
 
 func TestTheSchemaCheckRefusesAMistake(t *testing.T) {
-	stages := string(must(os.ReadFile(filepath.Join(shipped, "kubernetes/stages.yaml"))))
 	for right, wrong := range map[string]string{"livenessProbe": "livenessprobe", "replicas: 3": "replicas: three", "apps/v1": "apps/v0"} {
-		if _, err := decode(strings.Replace(stages, right, wrong, 1)); err == nil {
+		if _, err := decode(strings.Replace(fullChart(), right, wrong, 1)); err == nil {
 			t.Errorf("%q passed", wrong)
 		}
 	}
@@ -107,6 +91,8 @@ func TestEverySelectorFindsItsPods(t *testing.T) {
 			expect(object.Name, object.Spec.Selector, all...)
 		case *policy.PodDisruptionBudget:
 			expect(object.Name, object.Spec.Selector.MatchLabels, all...)
+		case *monitoring.PodMonitor:
+			expect(object.Name, object.Spec.Selector.MatchLabels, all...)
 		case *autoscaling.HorizontalPodAutoscaler:
 			expect(object.Name, map[string]string{"app": "baton-stage"}, object.Spec.ScaleTargetRef.Name)
 		}
@@ -127,11 +113,6 @@ func TestContainersUseOnlyFlagsAndVariablesThatBatonHas(t *testing.T) {
 		}
 		for _, variable := range container.Env {
 			used = append(used, "($"+variable.Name+")")
-		}
-		for _, source := range container.EnvFrom {
-			for name := range m.settings[source.ConfigMapRef.Name] {
-				used = append(used, "($"+name+")")
-			}
 		}
 		for _, setting := range used {
 			if !strings.Contains(help, setting) {

@@ -1,5 +1,5 @@
-// Package deploy tests the files in deploy/ as they are shipped. It needs Linux, haproxy,
-// systemd-analyze, and Kubernetes' kube-apiserver, kubectl and etcd.
+// Package deploy tests the files in deploy/ as they are shipped. It needs Linux, haproxy, openssl, helm,
+// promtool, systemd-analyze, and Kubernetes' kube-apiserver, kubectl and etcd.
 // It is a module of its own, so that baton does not depend on Kubernetes' packages.
 package deploy
 

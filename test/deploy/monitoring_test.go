@@ -27,7 +27,7 @@ func (s *site) scrapeTargets() map[string][]string {
 	return targets
 }
 
-func TestTheUnitsServeAllThatTheAlertsAndTheAutoscalerUse(t *testing.T) {
+func TestTheUnitsServeAllThatTheAlertsTheDashboardAndTheAutoscalerUse(t *testing.T) {
 	s := newSite(t).startAll()
 	var served strings.Builder
 	jobs := s.scrapeTargets()
@@ -40,12 +40,14 @@ func TestTheUnitsServeAllThatTheAlertsAndTheAutoscalerUse(t *testing.T) {
 			served.WriteString(metrics)
 		}
 	}
-	users := s.file("alerts.yml") + s.file("kubernetes/examples/autoscaling.yaml")
+	users := s.file("alerts.yml") + s.file("kubernetes/values.yaml") + s.file("kubernetes/templates/autoscaling.yaml") +
+		strings.Join(dashboardQueries(t), "\n")
 	for _, name := range regexp.MustCompile(`\bbaton_[a-z_]+`).FindAllString(users, -1) {
 		if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(served.String()) {
 			t.Errorf("no unit serves %s", name)
 		}
 	}
+	checkLabels(t, dashboardQueries(t), served.String())
 	for _, job := range regexp.MustCompile(`job="(.*?)"`).FindAllStringSubmatch(users, -1) {
 		if jobs[job[1]] == nil {
 			t.Errorf("Prometheus has no job %s", job[1])

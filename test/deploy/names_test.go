@@ -17,7 +17,7 @@ func TestRolloutsOutlastCachedNames(t *testing.T) {
 			waits[object.Name] = object.Spec.MinReadySeconds
 		}
 	}
-	for _, name := range []string{"baton-directory", "baton-gateway"} {
+	for _, name := range []string{"baton-directory", "baton-fake-gateway", "baton-llama-gateway"} {
 		if waits[name] <= 30 {
 			t.Errorf("a rollout of %s waits %d s for each pod", name, waits[name])
 		}
