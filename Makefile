@@ -111,12 +111,34 @@ bin/.serving/etcd/bin/etcd:
 	micromamba create -qy -p "$(CURDIR)/bin/.serving/etcd" -c conda-forge etcd=3.4.16
 
 .PHONY: test-deploy-files
-test-deploy-files: build $(if $(shell command -v kube-apiserver),,bin/.kubernetes/bin/kube-apiserver) ## Test the units, alerts, manifests and HAProxy file in deploy/; needs haproxy, systemd-analyze and micromamba
-	PATH="$$PATH:$(CURDIR)/bin/.kubernetes/bin" go test -C test/deploy -count=1 ./...
+test-deploy-files: build $(if $(shell command -v kube-apiserver),,bin/.kubernetes/bin/kube-apiserver) bin/.helm/bin/helm ## Test the units, alerts, chart, dashboard and HAProxy file in deploy/; needs haproxy, promtool, systemd-analyze and micromamba
+	PATH="$(CURDIR)/bin/.helm/bin:$$PATH:$(CURDIR)/bin/.kubernetes/bin" go test -C test/deploy -count=1 ./...
 
-# The manifests are applied to this API server. Go's tools skip a folder with such a name.
+# The chart's manifests are applied to this API server. Go's tools skip a folder with such a name.
 bin/.kubernetes/bin/kube-apiserver:
 	micromamba create -qy -p "$(CURDIR)/bin/.kubernetes" -c conda-forge kubernetes-server=1.34.3 kubernetes-client=1.34.3 etcd=3.4.16
+
+bin/.helm/bin/helm:
+	micromamba create -qy -p "$(CURDIR)/bin/.helm" -c conda-forge kubernetes-helm=4.2.0
+
+.PHONY: test-pods
+test-pods: bin/.kubernetes/bin/kube-apiserver bin/.helm/bin/helm bin/.coredns/bin/coredns bin/.containerd/usr/sbin/runc ## Install the chart on real kubelets, and change it under load; needs root, Debian 12, ip, nft, jq and micromamba. OLD=4184008 starts from that release's manifests
+	rm -rf bin/.images bin/.old
+	CGO_ENABLED=0 go build -o bin/.images/baton/baton ./cmd/baton
+ifdef OLD
+	git archive --prefix=bin/.old/ $(OLD) | tar -x
+	CGO_ENABLED=0 go build -C bin/.old -buildvcs=false -o ../.images/old/baton ./cmd/baton
+endif
+	IMAGES="$(CURDIR)/bin/.images" test/deploy/kubelets.sh test/deploy/pods.sh
+
+bin/.coredns/bin/coredns:
+	micromamba create -qy -p "$(CURDIR)/bin/.coredns" -c conda-forge coredns=1.8.4
+
+# Installing these packages would start a containerd on the host, so they are only unpacked.
+bin/.containerd/usr/sbin/runc:
+	mkdir -p bin/.containerd
+	cd bin/.containerd && apt-get download -qq busybox-static containerd containernetworking-plugins runc && \
+		for package in *.deb; do dpkg -x $$package . && rm $$package || exit; done
 
 .PHONY: test-deploy
 test-deploy: test-deploy-files ## Do that, and then try docs/guides/deploy.md in network namespaces; needs root and haproxy
