@@ -124,6 +124,7 @@ bin/.helm/bin/helm:
 .PHONY: test-pods
 test-pods: bin/.kubernetes/bin/kube-apiserver bin/.helm/bin/helm bin/.coredns/bin/coredns bin/.containerd/usr/sbin/runc ## Install the chart on real kubelets, and change it under load; needs root, Debian 12, ip, nft, jq and micromamba. OLD=4184008 starts from that release's manifests
 	rm -rf bin/.images bin/.old
+	mkdir -p bin/.images/empty
 	CGO_ENABLED=0 go build -o bin/.images/baton/baton ./cmd/baton
 ifdef OLD
 	git archive --prefix=bin/.old/ $(OLD) | tar -x
