@@ -168,11 +168,11 @@ fi
 await answers_right baton-proxy fake
 status
 check_zones
-under_load roll
 under_load drain_a_node
+under_load roll # which must also spread the pods over the zones again
 under_load bad_rollout stage.flags.work=700
 under_load bad_rollout gateway.flags.tls=true
-under_load bad_rollout image=pause:1 baton-directory-2
+under_load bad_rollout image=empty:1 baton-directory-2
 under_load add_a_model
 under_load turn_on_autoscaling
 expect restarts "$(kubectl get pods -o json | jq '[.items[].status.containerStatuses[].restartCount] | add')" 0
