@@ -14,6 +14,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/steer"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
 
@@ -34,6 +35,8 @@ type Request struct {
 	// cluster in proportion to Weight, which defaults to 1.
 	Client string
 	Weight float64
+	// Tier ranks the request. A resume gets no higher one than its cursor's.
+	Tier Tier
 	// Contested says that there are other clients. A tenth of each limit is then kept for them before they first ask.
 	Contested bool
 	// CacheSalt divides a client's stored state further: only requests with the same salt share any.
@@ -81,6 +84,8 @@ func (r *Request) validate(spec *model.Spec) error {
 		return invalid("top-p is %v, want 0 to 1", sampling.TopP)
 	case !(r.Weight >= 0) || math.IsInf(r.Weight, 1):
 		return invalid("weight is %v, want 0 or more", r.Weight)
+	case !r.Tier.Valid():
+		return invalid("tier is %d, want Batch, Standard or Priority", r.Tier)
 	case sampling.TopK < 0:
 		return invalid("top-k is %d, want 0 or more", sampling.TopK)
 	}
@@ -124,7 +129,7 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 		NoteBytes: noteBytes(request.Sampling),
 		Prompt:    request.Prompt, Seen: request.Seen, MaxTokens: request.MaxTokens, Sampling: request.Sampling,
 		IgnoreEndOfText: request.IgnoreEndOfText, Tag: place.completionTag(), Resumable: request.Resumable, Earlier: brought.where,
-		Client: request.tenant(), Weight: cmp.Or(request.Weight, 1), Contested: request.Contested,
+		Client: request.tenant(), Weight: cmp.Or(request.Weight, 1), Contested: request.Contested, Tier: wire.Tier(s.tier),
 	}
 	if order.Sampling.Seed == 0 {
 		order.Sampling.Seed = place.id.seed()

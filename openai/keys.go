@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/base/textfile"
 )
 
@@ -33,9 +34,11 @@ type Key struct {
 	Name string
 	// Weight is the key's share of an overloaded cluster, relative to other keys. The default is 1.
 	Weight float64
+	// Tier is the highest that the key's requests may have, and that of those which name none.
+	Tier baton.Tier
 }
 
-// LoadKeys reads a file whose lines are "KEY [name=NAME] [weight=NUMBER]". It skips blank lines,
+// LoadKeys reads a file whose lines are "KEY [name=NAME] [weight=NUMBER] [tier=TIER]". It skips blank lines,
 // rules, comments, which begin with #, and headings, which are bare words that do not look random.
 // A file with no key is an error, and errors never quote the file.
 func LoadKeys(path string) ([]Key, error) {
@@ -75,7 +78,7 @@ func (f keyText) parse() (keys []Key, skipped []int, err error) {
 		}
 		key, err := parseKey(words)
 		if earlier, repeated := bySecret[key.Secret]; err == nil && repeated && earlier != key {
-			err = errors.New("repeats an earlier key with another name or weight")
+			err = errors.New("repeats an earlier key with another name, weight or tier")
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("API keys: line %d of %s %w", i+1, f.path, err)
@@ -92,7 +95,7 @@ func (f keyText) parse() (keys []Key, skipped []int, err error) {
 	return keys, skipped, nil
 }
 
-// LoadAPIKeys is [LoadKeys] for Config.APIKeys. It leaves out names and weights.
+// LoadAPIKeys is [LoadKeys] for Config.APIKeys. It leaves out names, weights and tiers.
 func LoadAPIKeys(path string) (secrets []string, err error) {
 	keys, err := LoadKeys(path)
 	for _, key := range keys {
@@ -117,6 +120,7 @@ func parseKey(words []string) (Key, error) {
 	if !bearerToken.MatchString(key.Secret) {
 		return key, errors.New("must begin with a key, of letters, digits and -._~+/, with no quotes or commas")
 	}
+	hasTier := false
 	for _, word := range words[1:] {
 		switch setting, value, _ := strings.Cut(word, "="); {
 		case strings.EqualFold(setting, "name") && key.Name == "" && value != "":
@@ -126,8 +130,14 @@ func parseKey(words []string) (Key, error) {
 			if key.Weight == 0 {
 				return key, errBadWeight
 			}
+		case strings.EqualFold(setting, "tier") && !hasTier:
+			tier, err := parseTier(value)
+			if err != nil {
+				return key, err
+			}
+			key.Tier, hasTier = tier, true
 		default:
-			return key, errors.New("may have only name=NAME and weight=NUMBER after its key, once each, with no spaces inside")
+			return key, errors.New("may have only name=NAME, weight=NUMBER and tier=TIER after its key, once each, with no spaces inside")
 		}
 	}
 	return key, key.check()
@@ -143,6 +153,8 @@ func (k Key) check() error {
 		return errors.New("must not have the key as its name, because names are shown")
 	case k.Weight != 0 && !(k.Weight >= minWeight && k.Weight <= maxWeight):
 		return errBadWeight
+	case !k.Tier.Valid():
+		return errBadTier
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ func TestLoadKeysWithNamesAndWeights(t *testing.T) {
 		"a name=søk weight=0.5\n5f1c09e2d7=", "\ufeffa\tWeight=.5  NAME=søk # the search team\r\n5f1c09e2d7=\u00a0\r\n",
 	} {
 		keys, err := load(text)
-		wantSame(t, []any{keys, err}, []any{[]Key{{"a", "søk", 0.5}, {Secret: "5f1c09e2d7="}}, nil})
+		wantSame(t, []any{keys, err}, []any{[]Key{{Secret: "a", Name: "søk", Weight: 0.5}, {Secret: "5f1c09e2d7="}}, nil})
 	}
 	for text, want := range map[string]string{
 		"alice secret": "only name=NAME", "secret name=a name=b": "once each", "secret name=two words": "no spaces",

@@ -24,8 +24,10 @@ type request struct {
 	chat, stream    bool
 	stops           [][]byte
 	stopTokens      []model.Token
-	hasNames        bool // some message has a name
-	packed          bool // the prompt came as the tokens that an earlier stream gave
+	hasNames        bool       // some message has a name
+	packed          bool       // the prompt came as the tokens that an earlier stream gave
+	ceiling         baton.Tier // the highest that it allows
+	namesTier       bool
 	logprobs        bool
 	topLogprobs     int
 	tokenIDs        bool
@@ -51,6 +53,7 @@ func readRequest(f *fields, chat bool, spec model.Spec, tokenizer model.Tokenize
 	r.IgnoreEndOfText = f.boolean("ignore_eos")
 	r.Sampling = readSampling(f)
 	r.CacheSalt = readSalt(f)
+	r.readTier(f)
 	r.stops = readStops(f)
 	r.readStreamOptions(f)
 	r.readFields(f, &spec, tokenizer)

@@ -14,7 +14,7 @@ import (
 
 // harmless are the fields that label, bill, route or speed up a request, and never change its answer.
 var harmless = []string{
-	"user", "metadata", "store", "service_tier", "safety_identifier", "prompt_cache_key", "prompt_cache_retention", "prompt_cache_options", "prediction",
+	"user", "metadata", "store", "safety_identifier", "prompt_cache_key", "prompt_cache_retention", "prompt_cache_options", "prediction",
 	"request_id", "rid", "session_id", "priority", "cache_prompt", "id_slot", "timings_per_token", "keep_alive", "usage",
 }
 

@@ -115,7 +115,7 @@ func Charge(h *Holder, bytes int64, positions int) {
 func (f *Fleet) excessWait(h *Holder, request *Request, positions int, now clock.Time) time.Duration {
 	r, own := &h.Report, timeFor(h, positions)
 	standing := times(drained(h, r.Standing, now), 1-request.Leeway)
-	wait := max(drained(h, r.Waits[0], now)+standingWeight*standing, f.unmeasuredWait(h, positions))
+	wait := max(drained(h, r.Waits[0], now)+standingWeight*standing, f.unmeasuredWait(h, Live(h), positions))
 	if size := wire.PromptSize(own); size > 0 {
 		// In an overload short prompts use all the spare time, so this one waits for the whole backlog.
 		ahead := max(r.Waits[size], times(r.Backlog, request.blame()))
@@ -126,16 +126,16 @@ func (f *Fleet) excessWait(h *Holder, request *Request, positions int, now clock
 
 // unmeasuredWait guesses the wait at a holder that reports none because its engine has yet to finish
 // a call. Its generations count as prompts of some length, at a peer's pace or else that of its warm-up.
-func (f *Fleet) unmeasuredWait(h *Holder, positions int) time.Duration {
-	if !Measuring(h) {
+func (f *Fleet) unmeasuredWait(h *Holder, live, positions int) time.Duration {
+	if h.Report.Pace > 0 || live == 0 {
 		return 0
 	}
 	for _, peer := range f.columns[h.Stage] {
 		if peer.Report.Pace > 0 {
-			return timeFor(peer, Live(h)*positions)
+			return timeFor(peer, live*positions)
 		}
 	}
-	return time.Duration(Live(h)*positions) * cmp.Or(h.Report.WarmUpPace, untriedPace)
+	return time.Duration(live*positions) * cmp.Or(h.Report.WarmUpPace, untriedPace)
 }
 
 // Measuring reports whether a holder has work, and does not know yet what that costs.
@@ -160,6 +160,8 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 		return memoryLimit
 	case request.Accepted:
 		return nil
+	case request.Batch:
+		return f.admitsBatch(h, request, positions, now)
 	case !HasRoom(h, max(f.Bytes(h.Stage, request), spare)):
 		return memoryLimit
 	case !HasRoom(h, f.Bytes(h.Stage, request)+r.Loaded) && !f.standbysGiveWay(h):

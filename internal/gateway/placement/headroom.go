@@ -305,6 +305,11 @@ func (f *Fleet) hasHeir(h *Holder, request *Request) bool {
 
 // ChargeRequest counts a new generation with some positions to compute, until its holder's reports do.
 func (f *Fleet) ChargeRequest(h *Holder, request *Request, positions int) {
+	if request.Batch {
+		chargeBatch(h, f.Bytes(h.Stage, request), positions)
+		h.Report.Extras += request.Extras.Weight(f.spec, h.Stage)
+		return
+	}
 	room, bytes := &f.headroom[h.Stage], f.claim(h, request)
 	room.used, room.added = room.used.plus(amount{bytes, 1}), room.added+bytes
 	Charge(h, f.Bytes(h.Stage, request), positions)

@@ -67,9 +67,9 @@ func (f *Fleet) withHeadroom(stage int, holders float64) float64 {
 	if left.zones > 0 {
 		return holders * float64(left.zones+1) / float64(left.zones)
 	}
-	own, all := 1, f.Gateways() // so that idle gateways have equal parts
+	own, all := 1.0, f.Gateways() // so that idle gateways have equal parts
 	for _, h := range f.columns[stage] {
-		own, all = own+h.Link.Running(), all+Live(h)
+		own, all = own+ownLive(h), all+Live(h)
 	}
-	return holders + left.lostHolders*float64(own)/float64(all)
+	return holders + left.lostHolders*own/float64(all)
 }

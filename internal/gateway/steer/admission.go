@@ -46,8 +46,7 @@ var ErrMeasuring = errors.New("it is not known yet whether there is room")
 type admission struct {
 	accepted, refusedNoStage, refusedOverloaded uint64
 
-	positions int // what all histories may grow to
-	route     []*placement.Holder
+	route []*placement.Holder
 
 	// window is the most generations that the gateway's CPU is thought to carry, or 0 if no limit is known.
 	window               float64
@@ -58,6 +57,15 @@ type admission struct {
 
 	refusals float64 // recent ones, for load
 
+	accounts
+	tiers
+}
+
+// accounts are of the work that has been asked for: either batch work, or all the rest.
+type accounts struct {
+	live      int
+	positions int // what all histories may grow to
+
 	forecast
 	shares  shares
 	demand  demand
@@ -65,8 +73,9 @@ type admission struct {
 }
 
 func newAdmission(spec model.Spec) admission {
+	fresh := accounts{forecast: forecast{output: firstOutput}}
 	return admission{
-		forecast: forecast{output: firstOutput}, route: make([]*placement.Holder, spec.Stages),
+		accounts: fresh, tiers: tiers{batch: fresh}, route: make([]*placement.Holder, spec.Stages),
 		// Round trips may also be slow because of the network, so they get longer to recover.
 		inbound: pace.Standing{Period: 500 * time.Millisecond}, outbound: pace.Standing{Period: 200 * time.Millisecond},
 	}
@@ -125,8 +134,8 @@ func (a *admission) observe(queueing time.Duration, live int, now clock.Time) {
 // overload is as in placement.Request.
 func (a *admission) overload() float64 { return min(a.refusals/manyRefusals, 1) }
 
-func (a *admission) ended(p *plan, length int, err error) {
-	a.positions -= p.positions
+func (a *accounts) ended(p *plan, length int, err error) {
+	a.live, a.positions = a.live-1, a.positions-p.positions
 	a.forecast.ended(p, length, err == nil)
 	if err == nil || errors.Is(err, owner.ErrCancelled) { // a failure says nothing of what was wanted
 		a.demand.ended(length, length-p.prompt)
@@ -135,7 +144,7 @@ func (a *admission) ended(p *plan, length int, err error) {
 
 // Admits returns the refusal that a small request would get now, or nil.
 func (s *Gateway) Admits(now clock.Time) error {
-	_, err := s.admit(&placement.Request{Known: 1, Expected: 2, Positions: 2, Overload: s.admission.overload(), Contested: s.admission.shares.contested()}, now)
+	_, err := s.admit(&placement.Request{Known: 1, Expected: 2, Positions: 2, Overload: s.admission.overload(), Contested: s.admission.contested()}, now)
 	return err
 }
 
@@ -146,7 +155,8 @@ func (s *Gateway) Measuring() bool {
 
 // admit leaves a route in s.admission.route, and returns its home.
 func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.Replica, error) {
-	a, live := &s.admission, float64(s.Live())
+	a, own := &s.admission, s.admission.accountsOf(request.Batch)
+	live := float64(own.live)
 	overloaded := func(cause string) error { return &placement.OverloadedError{Cause: cause, RetryAfter: time.Second} }
 	share := 1.0
 	switch {
@@ -162,10 +172,12 @@ func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.
 		return nil, fmt.Errorf("%w: this gateway is cut off from the cluster", placement.ErrNoLiveStage)
 	case live >= share*float64(s.config.MaxGenerations):
 		return nil, overloaded(fmt.Sprintf("this gateway runs its limit of %d generations", s.config.MaxGenerations))
-	case float64((a.positions+request.Positions)*model.TokenBytes) > share*maxHistoryBytes:
+	case float64((own.positions+request.Positions)*model.TokenBytes) > share*maxHistoryBytes:
 		return nil, overloaded("this gateway holds its limit of tokens")
+	case request.Batch && !request.Accepted && !a.takesBatch(now):
+		return nil, overloaded("this gateway has no room to spare for batch work")
 	}
-	s.fleet.OwnGrowth, s.fleet.OthersGrowth = a.means(s.Live())
+	s.fleet.OwnGrowth, s.fleet.OthersGrowth = a.means(a.live)
 	home, err := s.fleet.Route(a.route, request, now)
 	full := a.window > 0 && live >= a.window*(1+request.Leeway/10)
 	if err == nil && !request.Accepted && (full || s.holdsBurst()) {
@@ -186,19 +198,23 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	if err != nil {
 		return nil, err
 	}
-	a := &s.admission
+	a, own := &s.admission, s.admission.accountsOf(r.Tier == wire.Batch)
 	known, positions := len(r.Prompt)+len(r.Seen), len(r.Prompt)+r.MaxTokens
 	request := placement.Request{
-		Known: known, Positions: positions, Expected: min(positions, max(len(r.Prompt)+int(a.output), known+1)),
+		Known: known, Positions: positions, Expected: min(positions, max(len(r.Prompt)+int(own.output), known+1)),
 		Extras: r.Extras(), LikelyNotes: s.LikelyNotes(r), FieldBytes: len(r.Sampling.Fields), Accepted: r.Resumed, Overload: a.overload(),
+		Batch: r.Tier == wire.Batch,
 	}
-	request.Growth = a.growthOf(&plan{prompt: len(r.Prompt), expected: request.Expected, positions: positions}, known).total()
+	request.Growth = own.growthOf(&plan{prompt: len(r.Prompt), expected: request.Expected, positions: positions}, known).total()
+	if request.Batch { // its holders reserve for the growth, since no gateway allows for that
+		request.Expected += request.Growth
+	}
 	s.visit(r.Earlier, now)
 	s.findWarm(&request, r.Earlier, r.Names.Chunks, now)
-	a.demand.expect(request.Expected, request.Expected-len(r.Prompt))
-	request.Contested = r.Contested || a.shares.contested()
+	own.demand.expect(request.Expected, request.Expected-len(r.Prompt))
+	request.Contested = r.Contested || a.contested()
 	cost := costOf(request.Expected-request.Saved(), r.Weight)
-	request.Leeway = a.shares.leeway(r.Client, cost, now)
+	request.Leeway = a.leeway(r, cost, now)
 	if r.Overflow {
 		request.Contested, request.Leeway = true, overflowLeeway
 	}
@@ -209,6 +225,8 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		a.guessedAt = now
 		s.tickBy(now+tickEvery, now)
 		return nil, ErrMeasuring
+	case err != nil && request.Batch: // it is expected to ask for more than there is
+		return nil, err
 	case overloaded != nil:
 		overloaded.RetryAfter = a.retries.join(overloaded.RetryAfter, cmp.Or(overloaded.Spacing, a.demand.spacing()), request.Leeway, now)
 		a.refusedOverloaded++
@@ -225,15 +243,15 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		return nil, owner.ErrOtherBuild
 	}
 	a.accepted++
-	a.positions += positions
-	a.shares.charge(r.Client, cost)
+	own.live, own.positions = own.live+1, own.positions+positions
+	a.sharesOf(r.Tier).charge(r.Client, cost)
 	if !r.Resumed {
-		a.demand.accepted(r.Names.Request, known-request.Saved())
+		own.demand.accepted(r.Names.Request, known-request.Saved())
 	}
 	g := s.Accept(r, request.Expected, sink, now)
 	g.Plan = &plan{records: records, prompt: len(r.Prompt), expected: request.Expected, positions: positions, extras: request.Extras}
 	planOf(g).client, planOf(g).weight, planOf(g).paidFor = r.Client, r.Weight, request.Expected
-	a.follow(planOf(g), known)
+	own.follow(planOf(g), known)
 	if r.Earlier.Generation == 0 {
 		planOf(g).repeated = s.earnCredit(r, request.Saved())
 	}
@@ -255,6 +273,10 @@ func (s *Gateway) launch(g *owner.Generation, home *placement.Replica, request *
 			positions = request.LeftIfWarm()
 		}
 		s.fleet.ChargeRequest(h, request, positions)
+		route[stage] = peerOf(h)
+		if request.Batch { // which gets no standbys
+			continue
+		}
 		if g.Earlier().Generation == 0 { // or else its holders count it already
 			s.fleet.ChargeExposure(h, request.Known-positions, request.Common)
 		}
@@ -263,7 +285,6 @@ func (s *Gateway) launch(g *owner.Generation, home *placement.Replica, request *
 			s.Hold(g, heldPositions)
 			s.noteChange(g) // which gives it its standbys, and releases it at once unless it needs them
 		}
-		route[stage] = peerOf(h)
 	}
 	plan := planOf(g)
 	plan.setHome(home)
@@ -277,7 +298,9 @@ func (s *Gateway) launch(g *owner.Generation, home *placement.Replica, request *
 // relaunch routes a generation that has lost its route, as when it outlived the gateway's last instance.
 func (s *Gateway) relaunch(g *owner.Generation, now clock.Time) {
 	p := planOf(g)
-	request := placement.Request{Known: g.Length(), Expected: p.expected, Positions: p.positions, Extras: p.extras, Accepted: true}
+	request := placement.Request{Known: g.Length(), Expected: p.expected, Positions: p.positions, Extras: p.extras, Batch: isBatch(g)}
+	request.Returns = request.Batch && g.Earlier().Generation == 0
+	request.Accepted = !request.Returns
 	for stage := range s.config.Spec.Stages {
 		if h, _ := s.earlierHolders(g.Earlier(), stage); h != nil && h.HeardAt == 0 && h.Link.Silence(now) < FirstAnswerTime && h.Verdict != health.Gone {
 			return // its state is worth waiting a moment for
@@ -286,6 +309,9 @@ func (s *Gateway) relaunch(g *owner.Generation, now clock.Time) {
 	s.findWarm(&request, g.Earlier(), nil, now)
 	s.findLeft(&request, g)
 	home, err := s.fleet.Route(s.admission.route, &request, now)
+	if request.Returns && err != nil {
+		s.admission.waitingUntil = now + 2*owner.RoundTime
+	}
 	waits := func(h *placement.Holder) bool { return s.waitsForLink(g, peerOf(h), true) }
 	if err == nil && s.links.Leased(now) && !slices.ContainsFunc(s.admission.route, waits) {
 		s.launch(g, home, &request, now)

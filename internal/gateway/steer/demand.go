@@ -98,7 +98,7 @@ func (d *demand) lately() placement.Demand {
 }
 
 func (s *Gateway) observeDemand(now clock.Time) {
-	a, live := &s.admission, s.Live()
+	a, live := &s.admission, s.admission.live
 	if !s.links.Leased(now) || s.health.LacksStage() { // they pile up, which is no sign of more demand
 		live = 0
 	}
@@ -110,7 +110,7 @@ func (s *Gateway) observeDemand(now clock.Time) {
 
 func (s *Gateway) replicasNeeded() float64 {
 	d := &s.admission.demand
-	if d.time == 0 || d.offered < leastDemand && s.Live() == 0 {
+	if d.time == 0 || d.offered < leastDemand && s.admission.live == 0 {
 		return 0
 	}
 	return s.fleet.ReplicasFor(d.lately())

@@ -64,7 +64,7 @@ func (s *Gateway) outwaitsRoom(p *place) bool {
 
 // tendPreemption takes a generation out of memory if a holder wants that, and protects one that waits to return.
 func (s *Gateway) tendPreemption(g *owner.Generation, now clock.Time) {
-	if g.MemoryIsWanted() {
+	if g.MemoryIsWanted() || waitsInVain(g) {
 		s.Preempt(g, now)
 	} else {
 		s.CallOff(g, now)

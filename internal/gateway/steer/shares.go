@@ -21,8 +21,6 @@ type shares struct {
 	fadedAt clock.Time
 }
 
-func (s *shares) contested() bool { return len(s.had) > 1 }
-
 // leeway is as in placement.Request, for a request of some cost. The square root gives much leeway for
 // a small difference in use, so clients that all ask for too much are served in proportion to their weights.
 func (s *shares) leeway(client string, cost float64, now clock.Time) float64 {

@@ -38,6 +38,7 @@ type response struct {
 	Incomplete   members         `json:"incomplete_details"`
 	Model        string          `json:"model"`
 	Version      string          `json:"system_fingerprint"`
+	Tier         string          `json:"service_tier,omitempty"`
 	Output       []members       `json:"output"`
 	Usage        members         `json:"usage"`
 	Store        bool            `json:"store"`
@@ -55,6 +56,7 @@ type chunk struct {
 	ID, Model string
 	Created   int64
 	Version   string `json:"system_fingerprint"`
+	Tier      string `json:"service_tier"`
 	Choices   [1]struct {
 		Delta struct {
 			Role, Content string
@@ -130,6 +132,7 @@ func (r *Reply) begin(c *chunk) {
 	r.id = strings.TrimPrefix(c.ID, "chatcmpl-")
 	p := &r.response
 	p.ID, p.Created, p.Model, p.Version, p.Status, p.Output = "resp_"+r.id, c.Created, c.Model, c.Version, inProgress, []members{}
+	p.Tier = c.Tier
 	r.emit("response.created", members{"response": p})
 	r.emit("response.in_progress", members{"response": p})
 }

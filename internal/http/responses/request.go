@@ -53,9 +53,9 @@ var (
 	sameInChat = []string{
 		"model", "temperature", "top_p", "top_k", "min_p", "seed", "stop", "ignore_eos", "frequency_penalty", "presence_penalty",
 		"repetition_penalty", "logit_bias", "parallel_tool_calls", "chat_template_kwargs", "cache_salt",
-		"user", "safety_identifier", "prompt_cache_key",
+		"user", "safety_identifier", "prompt_cache_key", "service_tier",
 	}
-	ignored = []string{"store", "service_tier", "prompt_cache_retention", "prompt_cache_options", "stream_options"}
+	ignored = []string{"store", "prompt_cache_retention", "prompt_cache_options", "stream_options"}
 	// neutral has the only value that some fields may have.
 	neutral = map[string]string{"background": "false", "truncation": `"disabled"`, "top_logprobs": "0"}
 	// renamed gives the fields of a chat their names here.

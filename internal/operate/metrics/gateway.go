@@ -37,8 +37,7 @@ func Gateway(config GatewayConfig) http.Handler {
 		s.add("gateway_longest_wait_seconds", "The longest that a generation has now been waiting since its last token.", gateway.LongestWait().Seconds())
 		var waits Waits
 		gateway.BetweenHooks(func() { waits = *config.Waits })
-		s.histogram("gateway_first_token_wait_seconds", "The wait from acceptance to the first token.", &waits.First)
-		s.histogram("gateway_token_wait_seconds", "The wait from one token to the next.", &waits.Between)
+		s.waits(&waits)
 	})
 }
 
@@ -50,7 +49,7 @@ func (s scrape) generations(stats baton.OwnerStats) {
 	s.split("gateway_ended_total", "Generations that have ended.", "outcome", map[string]uint64{
 		"completed": stats.Completed, "cancelled": stats.Cancelled, "failed": stats.Failed,
 	})
-	s.split("gateway_refused_total", "Requests refused before acceptance.", "reason", map[string]uint64{
+	s.split("gateway_refused_total", "Requests refused before acceptance, without batch work.", "reason", map[string]uint64{
 		"no_live_stage": stats.RefusedNoStage, "overloaded": stats.RefusedOverloaded,
 	})
 	s.add("gateway_tokens_total", "Tokens released to clients.", float64(stats.Tokens))

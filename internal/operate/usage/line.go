@@ -35,6 +35,7 @@ type line struct {
 	RequestID    string         `json:"request_id,omitempty"`
 	Accepted     time.Time      `json:"accepted"`
 	Key          string         `json:"key"`
+	Tier         string         `json:"tier"`
 	Model        string         `json:"model"`
 	ModelVersion string         `json:"model_version"`
 	PromptTokens uint32         `json:"prompt_tokens"`
@@ -46,7 +47,8 @@ type line struct {
 
 func lineOf(u openai.Usage, outcome openai.Outcome) line {
 	return line{
-		V: version, ID: u.ID, RequestID: u.RequestID, Accepted: u.Accepted.UTC(), Key: u.KeyName, Model: u.Model, ModelVersion: u.ModelVersion,
+		V: version, ID: u.ID, RequestID: u.RequestID, Accepted: u.Accepted.UTC(), Key: u.KeyName, Tier: u.Tier.String(),
+		Model: u.Model, ModelVersion: u.ModelVersion,
 		PromptTokens: uint32(u.PromptTokens), CachedTokens: uint32(u.CachedTokens), OutputTokens: uint32(u.OutputTokens), Outcome: outcome,
 	}
 }

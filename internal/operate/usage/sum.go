@@ -17,10 +17,11 @@ import (
 	"fernhollow.example/baton/openai"
 )
 
-// Row is one key's usage on one day. A request belongs to the day, in UTC, of its first acceptance.
+// Row is one key's usage of one tier on one day. A request belongs to the day, in UTC, of its first acceptance.
 type Row struct {
 	Day      string `json:"day"`
 	Key      string `json:"key"`
+	Tier     string `json:"tier"`
 	Requests uint64 `json:"requests"`
 	// Completed counts the requests whose answer was whole. The tokens are those of all.
 	Completed    uint64 `json:"completed"`
@@ -56,16 +57,24 @@ const (
 
 const secondsPerDay = 24 * 60 * 60
 
+// payer is what a bill is divided by.
+type payer struct{ key, tier string }
+
+func (p payer) compare(other payer) int {
+	return cmp.Or(cmp.Compare(p.key, other.key), cmp.Compare(p.tier, other.tier))
+}
+
 // request is what a sum needs of a line. It is small, since there is one for every id.
 type request struct {
-	key                    unique.Handle[string]
+	payer                  unique.Handle[payer]
 	day                    int32
 	prompt, cached, output uint32
 	progress               progress
 }
 
 func requestOf(l *line) request {
-	r := request{unique.Make(l.Key), int32(l.Accepted.Unix() / secondsPerDay), l.PromptTokens, l.CachedTokens, l.OutputTokens, ended}
+	who := unique.Make(payer{l.Key, cmp.Or(l.Tier, "standard")})
+	r := request{who, int32(l.Accepted.Unix() / secondsPerDay), l.PromptTokens, l.CachedTokens, l.OutputTokens, ended}
 	switch l.Outcome {
 	case dropped:
 		r.progress, r.output = noRequest, l.Lines
@@ -81,7 +90,7 @@ func requestOf(l *line) request {
 // isPast leaves no tie that could make a sum depend on the order of the files.
 func (r request) isPast(other request) bool {
 	return cmp.Or(cmp.Compare(r.output, other.output), cmp.Compare(r.progress, other.progress),
-		cmp.Compare(r.cached, other.cached), cmp.Compare(r.key.Value(), other.key.Value())) > 0
+		cmp.Compare(r.cached, other.cached), r.payer.Value().compare(other.payer.Value())) > 0
 }
 
 // ledger has the furthest line of each request. Its shards let files be read side by side.
@@ -143,8 +152,8 @@ func Sum(ctx context.Context, paths []string) (Report, error) {
 
 func (l *ledger) sum() Report {
 	type place struct {
-		day int32
-		key unique.Handle[string]
+		day   int32
+		payer unique.Handle[payer]
 	}
 	report, rows := Report{Rows: []Row{}}, map[place]int{}
 	for i := range l {
@@ -157,12 +166,12 @@ func (l *ledger) sum() Report {
 				report.Unanswered++
 				continue
 			}
-			at, found := rows[place{r.day, r.key}]
+			at, found := rows[place{r.day, r.payer}]
 			if !found {
 				at = len(report.Rows)
-				rows[place{r.day, r.key}] = at
+				rows[place{r.day, r.payer}] = at
 				day := time.Unix(int64(r.day)*secondsPerDay, 0).UTC().Format(time.DateOnly)
-				report.Rows = append(report.Rows, Row{Day: day, Key: r.key.Value()})
+				report.Rows = append(report.Rows, Row{Day: day, Key: r.payer.Value().key, Tier: r.payer.Value().tier})
 			}
 			report.Rows[at].add(r)
 			if r.progress == unended {
@@ -170,7 +179,9 @@ func (l *ledger) sum() Report {
 			}
 		}
 	}
-	slices.SortFunc(report.Rows, func(a, b Row) int { return cmp.Or(cmp.Compare(a.Day, b.Day), cmp.Compare(a.Key, b.Key)) })
+	slices.SortFunc(report.Rows, func(a, b Row) int {
+		return cmp.Or(cmp.Compare(a.Day, b.Day), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Tier, b.Tier))
+	})
 	return report
 }
 

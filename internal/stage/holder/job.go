@@ -196,6 +196,7 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 		h.finishTransfer(&job.transfers[i], now)
 	}
 	h.announceEnd()
+	h.evictBatch(0, now)
 	h.scheduler.Finished(took, failed || job.untimed, now)
 	clear(job.closing)
 	clear(job.transfers)

@@ -10,7 +10,7 @@ import (
 
 // This file keeps Config.Memory. Generations are admitted on the length that they are expected to
 // reach, and claim memory as they grow. When it runs out, the cheapest thing goes first: finished
-// turns, then state that waits for a resume, then large logs, then standbys, which go to the disk
+// turns, then state that waits for a resume, then batch work, then large logs, then standbys, which go to the disk
 // if they can: see unload.go. After that, the youngest generations are preempted: see preemption.go.
 
 // The store's buffers get a share of the memory. Half of that is only for chunks on their way
@@ -35,6 +35,7 @@ type memory struct {
 	unloading      *binding   // the standby that is making way, since unloadingSince
 	unloadingSince clock.Time
 	retry          bool
+	batch          batchUse
 }
 
 // SetMemory changes Config.Memory. Running generations that no longer fit together are preempted as they grow.
@@ -79,7 +80,8 @@ func (h *Holder) overflow() int64 { return max(h.store.Memory()-h.buffers()/2, 0
 
 func (h *Holder) free() int64 { return h.capacity() - h.memory.claimed - h.overflow() }
 
-// committed is the memory that no new work can have: what running generations are expected to grow to, and the results that are kept.
+// committed is the memory that no new work can have: what running generations above batch work are expected
+// to grow to, and the results that are kept.
 func (h *Holder) committed() int64 { return h.stats.ReservedBytes + h.remnants.bytes }
 
 // storeRoom is how much the store could grow before the limit itself is reached.
@@ -127,7 +129,7 @@ func (h *Holder) takes(m *wire.Bind, now clock.Time) bool {
 // keepsInMemory reports whether what a standby cannot put on the disk is likely to last. One that only just
 // fits would soon be dropped, and copied again, unless there is nothing else here.
 func (h *Holder) keepsInMemory(bytes int64) bool {
-	used := max(h.committed(), h.memory.claimed) + h.store.Memory() - h.store.Spare()
+	used := max(h.committed(), h.memory.claimed-h.memory.batch.claimed) + h.store.Memory() - h.store.Spare()
 	return used+bytes <= h.capacity()-h.capacity()/8 || len(h.bindings) == 0 && used+bytes <= h.capacity()
 }
 
@@ -159,7 +161,9 @@ func (h *Holder) finalSizes() (sum wire.Extras, longest int64) {
 		if b.role == wire.Current && b.owner != nil && !b.owner.absent {
 			fields := int64(len(b.sampling.Fields)) + b.decodedBytes
 			sum.Fields, sum.Notes = sum.Fields+fields, sum.Notes+b.finalNoteBytes()
-			longest = max(longest, h.bytesFor(b.positions)+fields)
+			if !b.isBatch() {
+				longest = max(longest, h.bytesFor(b.positions)+fields)
+			}
 		}
 	}
 	if h.memory.most <= capacityOf(h.memory.wanted)/8 {
@@ -170,17 +174,24 @@ func (h *Holder) finalSizes() (sum wire.Extras, longest int64) {
 
 // reserve counts what a current binding is expected to grow to, or takes it off the count.
 func (h *Holder) reserve(b *binding, counted bool) {
-	h.stats.ReservedBytes -= b.reserved
+	total := &h.stats.ReservedBytes
+	if b.isBatch() {
+		total = &h.memory.batch.reserved
+	}
+	*total -= b.reserved
 	b.reserved = 0
 	if counted && !b.owner.absent {
 		b.reserved = h.bytesOf(b, max(b.expected, b.target, b.room))
 	}
-	h.stats.ReservedBytes += b.reserved
+	*total += b.reserved
 }
 
 func (h *Holder) setClaim(b *binding, room int, bytes int64) {
 	h.memory.retry = h.memory.retry || bytes < b.claimed
 	h.memory.claimed += bytes - b.claimed
+	if b.isBatch() {
+		h.memory.batch.claimed += bytes - b.claimed
+	}
 	b.room, b.claimed = room, bytes
 }
 
@@ -217,7 +228,8 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 	}
 	room := h.roomFor(b, positions)
 	more := h.bytesOf(b, room) - b.claimed
-	if !h.makeRoom(more, now) && (b.role != wire.Current || !h.insistOnRoom(b, more, now)) {
+	found := h.makeRoomFor(b, more, now) || h.findsAfterJob(b, more)
+	if !found && (b.role != wire.Current || !h.insistOnRoom(b, more, now)) {
 		return false
 	}
 	first := b.room == 0
@@ -228,6 +240,9 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 	if first {
 		h.unflushed, b.service.lastAt = true, now
 		h.grant(b, 1)
+	}
+	if !b.isBatch() {
+		h.keepSlack(now)
 	}
 	return true
 }
@@ -246,6 +261,9 @@ func (h *Holder) runningFit() bool { return h.committed() <= h.capacity() }
 // insistOnRoom frees logs and standbys that are kept only for a failover, and reports whether a binding can then have some more bytes.
 func (h *Holder) insistOnRoom(b *binding, bytes int64, now clock.Time) bool {
 	h.takeBackUnused(b, bytes, now)
+	if b.isBatch() { // it leaves what protects the higher tiers
+		return h.free()+h.ownChunkBytes(b) >= bytes
+	}
 	h.forgetSentLogs(bytes)
 	if h.free() < bytes && h.standbyToUnload(b, now) != nil {
 		return false
@@ -292,7 +310,7 @@ func (h *Holder) hasRoomForCopy(b *binding, from, end int, now clock.Time) bool 
 	}
 	unusedBuffers := max(h.buffers()/2-h.store.Memory(), 0)
 	passesThrough := !b.cold || h.diskWorks(now)
-	return h.makeRoom(max(bytes-unusedBuffers, 0), now) || passesThrough && h.storeRoom()+h.loadingBytes() >= bytes
+	return h.makeRoomFor(b, max(bytes-unusedBuffers, 0), now) || passesThrough && h.storeRoom()+h.loadingBytes() >= bytes
 }
 
 // loadingBytes is the memory that counts twice: in the store as chunks that are being loaded, and in their bindings' claims.
@@ -316,18 +334,42 @@ func (h *Holder) shrinkStore(bytes int64) bool {
 	return h.free() >= bytes
 }
 
-// makeRoom frees what nothing depends on, and reports whether some bytes are then free.
+func (h *Holder) makeRoomFor(b *binding, bytes int64, now clock.Time) bool {
+	if b.isBatch() {
+		return h.freeIdle(bytes, now)
+	}
+	return h.makeRoom(bytes, now)
+}
+
+// makeRoom frees what no higher tier depends on, and reports whether some bytes are then free.
 func (h *Holder) makeRoom(bytes int64, now clock.Time) bool {
+	if !h.freeIdle(bytes, now) {
+		h.evictBatch(bytes, now)
+		h.shedRetired(bytes, wire.Priority, now)
+	}
+	return h.free() >= bytes
+}
+
+// freeIdle frees cached prefixes, and what batch work keeps for a resume. It reports whether some bytes are then free.
+func (h *Holder) freeIdle(bytes int64, now clock.Time) bool {
 	if h.shrinkStore(bytes) {
 		return true
 	}
 	h.store.Flush(now)
+	h.shedRetired(bytes, wire.Batch, now)
+	return h.free() >= bytes
+}
+
+// shedRetired frees state that waits for a resume, up to some tier, until some bytes are free.
+func (h *Holder) shedRetired(bytes int64, upTo wire.Tier, now clock.Time) {
 	for _, b := range h.cache.retired {
+		if b.tier > upTo {
+			continue
+		}
 		if h.free() < bytes && !b.handedOff && now >= b.service.saveUntil {
 			h.shed(b, now)
 		}
 	}
-	return h.free() >= bytes
 }
 
 // isExpendable reports whether a binding is a standby that may be dropped. One that was preempted first gets the time for its save.

@@ -121,7 +121,7 @@ func (h *Holder) tellOfRoom(b *binding, found bool) {
 
 // makeWay begins to free some bytes for a binding, and reports whether they will be free soon.
 func (h *Holder) makeWay(b *binding, bytes int64, now clock.Time) bool {
-	if standby := h.standbyToUnload(b, now); standby != nil {
+	if standby := h.standbyToUnload(b, now); standby != nil && !b.isBatch() {
 		if h.memory.unloading == nil {
 			h.startUnloading(standby, now)
 			h.advanceUnloading(now)
@@ -132,7 +132,7 @@ func (h *Holder) makeWay(b *binding, bytes int64, now clock.Time) bool {
 		return true // chunks that take the room are on their way out
 	}
 	suffices := h.runningFit() && h.free()+h.standbyBytes(now) >= bytes
-	if h.dropStandbys(bytes, suffices || !h.diskWorks(now), now) || h.job.pinsDropped() {
+	if !b.isBatch() && h.dropStandbys(bytes, suffices || !h.diskWorks(now), now) || h.job.pinsDropped() {
 		return true
 	}
 	lacking := shortfall{seniority: b.seniority(), bytes: bytes - h.free() - h.ownChunkBytes(b), waited: b.waited(now)}
@@ -167,12 +167,16 @@ func (h *Holder) preempt(b *binding, rival time.Duration, now clock.Time) {
 	case b.room == 0: // it has only chunks that no disk has taken, and would come back for them
 		h.handBack(b, now)
 	case b.service.askedAt == 0:
-		b.service.askedAt = now
-		h.stats.Preemptions++
-		h.coder.Send(b.owner.link, &wire.Preempt{Ref: wire.Ref{Binding: b.id}, For: rival})
+		h.askToLeave(b, rival, now)
 	case h.failsToLeave(b, now):
 		h.handBack(b, now)
 	}
+}
+
+func (h *Holder) askToLeave(b *binding, rival time.Duration, now clock.Time) {
+	b.service.askedAt = now
+	h.stats.Preemptions++
+	h.coder.Send(b.owner.link, &wire.Preempt{Ref: wire.Ref{Binding: b.id}, For: rival})
 }
 
 // failsToLeave reports whether a victim has long done nothing. One whose owner is at work gets longer, the more it has to lose.

@@ -113,7 +113,7 @@ func (h *Holder) EachBehind(visit func(*Binding)) (uncopied int) {
 		if b.target > b.log.Len() {
 			visit(b)
 		}
-		if b.role == wire.Current {
+		if b.role == wire.Current && !b.isBatch() {
 			uncopied += max(b.computed()-b.copied, 0)
 		}
 	}

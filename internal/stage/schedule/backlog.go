@@ -25,7 +25,7 @@ const (
 
 // backlog is the work that waits, and the work that a crash would lose. See wire.Report.
 type backlog struct {
-	rebuilds                   time.Duration
+	rebuilds, batch            time.Duration
 	total, standing, exposed   time.Duration
 	waits                      [wire.PromptSizes]time.Duration
 	weighedAt, overloadedUntil clock.Time
@@ -46,7 +46,7 @@ type due struct {
 
 // Bound counts a new binding, if it has a prompt.
 func (s *scheduler) Bound(b *holder.Binding, now clock.Time) {
-	if v := b.View(); isPrompt(&v) {
+	if v := b.View(); isPrompt(&v) && b.Tier() > wire.Batch {
 		s.backlog.prompts++
 		s.backlog.positions += max(v.Target-max(v.Length, v.LoadTo), 0)
 		s.tellOfBurst(now)
@@ -67,7 +67,7 @@ func (s *scheduler) Report(fresh bool, now clock.Time) wire.Report {
 			RecentTime: time.Duration(run.recent.time), RecentPositions: int(math.Ceil(run.recent.positions)),
 			LatestTime: time.Duration(run.latest().time), LatestPositions: int(run.latest().positions),
 		},
-		Rebuilds: l.rebuilds, GrantWait: s.grantWait(now),
+		Rebuilds: l.rebuilds, GrantWait: s.grantWait(now), Batch: wire.BatchLoad{Backlog: l.batch},
 		Backlog: l.total, Waits: l.steadyWaits(s.sizes.bulk), Standing: l.standing, Exposed: l.exposed, Lag: s.lag.Delay(now),
 	}
 }
@@ -95,11 +95,15 @@ func (s *scheduler) tellOfBurst(now clock.Time) {
 // weigh brings s.backlog up to date.
 func (s *scheduler) weigh(now clock.Time) {
 	l := &s.backlog
-	l.dues, l.prompts, l.positions, l.rebuilds = l.dues[:0], 0, 0, 0
+	l.dues, l.prompts, l.positions, l.rebuilds, l.batch = l.dues[:0], 0, 0, 0, 0
 	var bySize [wire.PromptSizes]time.Duration
 	var repairs time.Duration
 	exposed := s.holder.EachBehind(func(b *holder.Binding) {
 		v := b.View()
+		if b.Tier() == wire.Batch {
+			l.batch += time.Duration(max(v.Target-max(v.Length, v.LoadTo), 0)) * s.sizes.pace
+			return
+		}
 		if v.Role == wire.Current && v.Resume > v.Length { // an heir that is still importing
 			l.rebuilds += time.Duration(max(v.LoadTo-v.Length, 0)) * s.load.position()
 		}

@@ -72,6 +72,9 @@ func (s *scheduler) queuePrompt(b *holder.Binding, now clock.Time) {
 	v := b.View()
 	// Time for which an earlier stage has passed it over counts here too, or such waits would add up.
 	due := max(min(s.dueAt(&v), max(v.SteppedAt, v.WorkSince)+maxPassedOver), now-maxOverdue)
+	if b.Tier() == wire.Priority {
+		due = max(due-priorityLead, now-maxOverdue)
+	}
 	if v.Length < v.Resume { // it makes no progress until it is back where it was
 		due = now - maxOverdue
 	}
@@ -120,7 +123,7 @@ func (s *scheduler) promptPace() time.Duration {
 		return 0
 	}
 	// On average, half of the prompts that wait will have become streams.
-	streams := max(s.holder.Live()-s.backlog.prompts/2, 0)
+	streams := max(s.holder.LiveAboveBatch()-s.backlog.prompts/2, 0)
 	slice := run.Of(z.slice)
 	// A round is a slice and the tokens that have come since the last. A stream's tokens come once in
 	// a round and a step delay at each stage. A few rounds of substitution solve that well enough.

@@ -4,7 +4,7 @@
 // Tokens go first, and between two batches of them comes at most one slice of other work: what a
 // stream waits for, then background transfers, then prompts. Rebuilds and prompts are each due after
 // twice their own time, and the earliest due goes first. So a short one passes a long one, and those
-// of a size finish one after another instead of all being late together.
+// of a size finish one after another instead of all being late together. Batch work comes after all that.
 package schedule
 
 import (
@@ -46,6 +46,7 @@ type scheduler struct {
 	suspects          agenda.Queue[*holder.Binding]
 	prompts           promptLine
 	paused            []pausedPrompt // the oldest first
+	batch             batchLine
 	background
 
 	job        job
@@ -67,6 +68,7 @@ type scheduler struct {
 // that the cost of each can be learned.
 type job struct {
 	tokens, rebuilds, background bool
+	batch, joined                bool // it has only batch work, or had room for some
 	promptPositions              int
 	lane                         pace.Lane // of a background job
 
@@ -85,6 +87,10 @@ func New(h *holder.Holder) holder.Scheduler {
 }
 
 func (s *scheduler) Queue(b *holder.Binding, work holder.Work, now clock.Time) (putOff bool) {
+	if b.Tier() == wire.Batch {
+		s.batch.push(b, work)
+		return false
+	}
 	if work == holder.Import && s.queueLoad(b) {
 		return true
 	}
@@ -113,6 +119,10 @@ func (s *scheduler) enqueue(b *holder.Binding, work holder.Work, now clock.Time)
 }
 
 func (s *scheduler) HasWork(now clock.Time) bool {
+	return s.hasWorkAboveBatch(now) || s.batch.readyAt() <= now
+}
+
+func (s *scheduler) hasWorkAboveBatch(now clock.Time) bool {
 	return s.tokens.Len()+s.rebuilds.Len() > 0 || s.promptsAt() <= now || s.needsOwnJob(now)
 }
 
@@ -123,7 +133,7 @@ func (s *scheduler) needsOwnJob(now clock.Time) bool {
 
 func (s *scheduler) Deadline(now clock.Time) clock.Time {
 	deadline := min(s.grantAt(), s.unpauseAt())
-	for _, at := range [...]clock.Time{s.backgroundAt(), s.promptsAt()} {
+	for _, at := range [...]clock.Time{s.backgroundAt(), s.promptsAt(), s.batch.readyAt()} {
 		if at > now {
 			deadline = min(at, deadline)
 		}
@@ -136,6 +146,8 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 		s.resize()
 	}
 	switch {
+	case s.batchGoesNext(now):
+		s.fillBatch()
 	case s.tokens.Len() > 0 && s.tokensGoFirst(now):
 		s.fillTokens(now)
 	case s.hasAwaitedExports():
@@ -150,7 +162,7 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 		s.fill(&s.rebuilds, holder.Rebuild, s.sizes.bulkSlice)
 	case s.backgroundGoesNext(now):
 		s.fillBackground(now)
-	case s.holder.Live() <= s.prompts.Len(): // no token would be held up
+	case s.holder.LiveAboveBatch() <= s.prompts.Len(): // no token would be held up
 		s.fill(&s.prompts, holder.Prompt, s.sizes.bulkSlice)
 	default:
 		s.fill(&s.prompts, holder.Prompt, s.sizes.slice)
@@ -216,6 +228,9 @@ func (s *scheduler) fillTokens(now clock.Time) {
 		_, tokens := s.holder.Job().Size()
 		s.fill(&s.rebuilds, holder.Rebuild, min(tokens+s.sizes.bulkSlice, s.limits.Positions))
 		s.fill(&s.prompts, holder.Prompt, min(tokens+s.sizes.slice, s.limits.Positions))
+		if _, positions := s.holder.Job().Size(); !s.job.rebuilds && s.batch.readyAt() <= now {
+			s.joinBatch(tokens + s.batchSlice() - positions)
+		}
 	}
 }
 
@@ -227,13 +242,20 @@ type line interface {
 
 // fill adds steps of one kind to the job, until it has a number of positions.
 func (s *scheduler) fill(waiting line, work holder.Work, most int) {
-	for waiting.Len() > 0 {
-		steps, positions := s.holder.Job().Size()
-		if positions >= most || positions*s.stepBytes >= s.sizes.bytes || steps >= s.limits.Steps {
-			return
-		}
+	for waiting.Len() > 0 && s.jobHasRoom(most) {
 		s.addSteps(waiting.Pop(), work, most)
 	}
+}
+
+func (s *scheduler) jobHasRoom(most int) bool {
+	steps, positions := s.holder.Job().Size()
+	return positions < most && positions*s.stepBytes < s.sizes.bytes && steps < s.limits.Steps
+}
+
+// positionsLeft is how many one more step may have, in a job of up to most.
+func (s *scheduler) positionsLeft(most int) int {
+	_, positions := s.holder.Job().Size()
+	return min(most-positions, max(s.sizes.positions-positions, 1))
 }
 
 // fillSuspects makes a call of suspects, and of as few as there is time for.
@@ -267,9 +289,8 @@ func inPrefill(b *holder.Binding) bool {
 
 // addSteps lets a binding fill the job up to a number of positions.
 func (s *scheduler) addSteps(b *holder.Binding, work holder.Work, most int) {
-	_, positions := s.holder.Job().Size()
 	// Gathering is worth it only to save a call that costs something by itself.
-	count := s.holder.AddSteps(b, work, min(most-positions, max(s.sizes.positions-positions, 1)), s.sizes.mixed)
+	count := s.holder.AddSteps(b, work, s.positionsLeft(most), s.sizes.mixed)
 	switch {
 	case count == 0:
 	case work == holder.Rebuild:
@@ -284,13 +305,16 @@ func (s *scheduler) Finished(took time.Duration, failed bool, now clock.Time) {
 	done := s.job
 	s.job, s.tokensLast = job{}, done.tokens
 	s.settleWithPrompts(&done, took)
+	s.settleWithBatch(&done, took, now)
 	if done.transfers > 0 {
 		s.finishTransfers(&done, took, failed, now)
 	}
 	// A call that fails at once says nothing of the cost.
 	if _, positions := s.holder.Job().Size(); positions > 0 && !failed {
 		s.run.add(took, positions)
-		s.leisure.add(took, positions, now)
+		if !done.batch {
+			s.leisure.add(took, positions, now)
+		}
 		if done.promptPositions > 0 {
 			s.stretch.add(now-s.promptsSince, s.run.Of(done.promptPositions))
 			s.promptsSince, s.promptsTook = now, min(took, 2*s.run.Of(positions))

@@ -1,0 +1,37 @@
+package owner
+
+import (
+	"fmt"
+	"time"
+
+	"fernhollow.example/baton/internal/wire"
+)
+
+// ErrBatchStalled is the [ErrStalled] of batch work.
+var ErrBatchStalled error = batchStalledError{}
+
+type batchStalledError struct{}
+
+func (batchStalledError) Unwrap() error { return ErrStalled }
+func (batchStalledError) Error() string {
+	return fmt.Sprintf("the batch generation made no progress for %.0f minutes", wire.BatchPatience.Minutes())
+}
+
+// Tier is as in [Request].
+func (g *Generation) Tier() wire.Tier { return g.tier }
+
+// patience is how long the generation may make no progress. It leaves a second to notice.
+func (g *Generation) patience() time.Duration {
+	if g.tier == wire.Batch {
+		return wire.BatchPatience - time.Second
+	}
+	return progressLimit
+}
+
+// stall is its ending after that.
+func (g *Generation) stall() error {
+	if g.tier == wire.Batch {
+		return ErrBatchStalled
+	}
+	return ErrStalled
+}

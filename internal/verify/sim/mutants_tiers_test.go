@@ -1,0 +1,28 @@
+package sim
+
+var tiersMutants = []policyMutant{
+	{"batch work is evicted at once", "TestAStandardStreamWaitsForNoBatchMemory", []patch{
+		{"stage/holder/batch.go", "h.memory.batch.claimed == 0 || h.free() >= bytes", "true"},
+	}},
+	{"batch work goes last", "TestBatchWorkDelaysNoFirstTokenAndIsNotScaledOn", []patch{
+		{"stage/schedule/schedule.go", "b.Tier() == wire.Batch", "false"},
+	}},
+	{"batch work has its own accounts", "TestBatchWorkDelaysNoFirstTokenAndIsNotScaledOn", []patch{
+		{"gateway/steer/tiers.go", "if batch {", "if false {"},
+	}},
+	{"batch work has the kept room", "TestBatchWorkInTheKeptRoomAddsNothingToAZonesLoss", []patch{
+		{"gateway/placement/batch.go", "= 0.88, 0.94", "= 0.66, 0.66"},
+	}},
+	{"admission ignores batch work", "TestBatchWorkInTheKeptRoomAddsNothingToAZonesLoss", []patch{
+		{"gateway/placement/holder.go", "-h.Report.Batch.Live", ""},
+	}},
+	{"priority prompts pass", "TestPriorityGoesFirstInAnOverload", []patch{
+		{"stage/schedule/prompts.go", "b.Tier() == wire.Priority", "false"},
+	}},
+	{"priority is refused last", "TestPriorityGoesFirstInAnOverload", []patch{
+		{"gateway/steer/tiers.go", "(1 + leeway) / 2", "leeway / 2"},
+	}},
+	{"priority keeps its memory", "TestAnOlderStandardStreamIsPreemptedBeforeAPriorityOne", []patch{
+		{"stage/holder/victims.go", "cmp.Compare(other.tier, s.tier), ", ""},
+	}},
+}
