@@ -27,7 +27,7 @@ import (
 //	4 bytes       the start of the model's fingerprint
 //	4 bytes       when it was issued, in seconds
 //	4 bytes       the number of output tokens
-//	4 bytes       the prompt tokens that the first acceptance found stored
+//	4 bytes       the prompt tokens that the first acceptance found stored, and its tier
 //	1 byte        how many times the completion has been resumed, up to 255
 //	8 bytes       the generation
 //	4 bytes each  its holders, by stage, and then their standbys
@@ -96,6 +96,7 @@ type cursor struct {
 type receipt struct {
 	where  owner.Whereabouts
 	cached int
+	tier   Tier
 	issued time.Time
 	// signed means that it was issued with a secret that this gateway accepts, for the same MaxTokens.
 	signed bool
@@ -196,7 +197,7 @@ func (c *cursor) encode(dst []byte, r receipt) []byte {
 	raw = append(append(raw, c.id[:]...), c.model[:]...)
 	raw = binary.LittleEndian.AppendUint32(raw, uint32(cmp.Or(c.issued, r.issued).Unix()))
 	raw = binary.LittleEndian.AppendUint32(raw, uint32(c.tokens))
-	raw = binary.LittleEndian.AppendUint32(raw, uint32(r.cached))
+	raw = binary.LittleEndian.AppendUint32(raw, r.packCached())
 	raw = append(raw, c.resumes)
 	raw = binary.LittleEndian.AppendUint64(raw, r.where.Generation)
 	for _, holder := range r.where.Holders {
@@ -289,7 +290,8 @@ func (c *cursor) decode(text string) (receipt, error) {
 	if c.resumes == math.MaxUint8 {
 		c.issued = issuedAt(raw)
 	}
-	return receipt{where: whereaboutsIn(raw, c.stages), issued: issuedAt(raw), cached: int(number(25))}, nil
+	cached, tier := unpackCached(number(25))
+	return receipt{where: whereaboutsIn(raw, c.stages), issued: issuedAt(raw), cached: cached, tier: tier}, nil
 }
 
 func isWellFormed(raw []byte) bool {

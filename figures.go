@@ -97,11 +97,11 @@ func (g *Gateway) Stats() GatewayStats {
 // NoteRefusal counts a request that the server in front of the gateway has refused for load.
 func (g *Gateway) NoteRefusal() { g.frontRefusals.Add(1) }
 
-// LongestWait returns the longest that a generation has now been waiting since its last token.
+// LongestWait returns the longest that a generation has now been waiting since its last token. It leaves out batch work.
 func (g *Gateway) LongestWait() (longest time.Duration) {
 	g.process.node.Inspect(func(now clock.Time) {
 		for _, k := range g.sinks() {
-			if len(k.tokens) > 0 {
+			if len(k.tokens) > 0 && k.tier > Batch {
 				longest = max(longest, now-k.lastAt)
 			}
 		}

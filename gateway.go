@@ -141,6 +141,8 @@ type GatewayConfig struct {
 
 	// OnToken gets each token's wait since the last one, or since acceptance.
 	OnToken func(wait time.Duration, first bool)
+	// OnTieredToken is OnToken with the generation's tier.
+	OnTieredToken func(wait time.Duration, first bool, tier Tier)
 	// OnStart gets the trace of each generation that is accepted, with its first route.
 	OnStart func(Trace)
 	// OnMove is told when a stage of a generation changes its holder.

@@ -35,14 +35,15 @@ type hooks struct {
 type tokenWait struct {
 	wait  time.Duration
 	first bool
+	tier  Tier
 }
 
-func (h *hooks) addToken(wait time.Duration, first bool) {
+func (h *hooks) addToken(token tokenWait) {
 	if len(h.tokens) == maxQueuedTokens {
 		h.dropped++
 		return
 	}
-	h.tokens = append(h.tokens, tokenWait{wait, first})
+	h.tokens = append(h.tokens, token)
 	h.schedule()
 }
 
@@ -74,7 +75,12 @@ func (g *Gateway) BetweenHooks(read func()) {
 		events, h.events, h.due = h.events, nil, false
 	})
 	for _, token := range h.spare {
-		g.config.OnToken(token.wait, token.first)
+		if hook := g.config.OnToken; hook != nil {
+			hook(token.wait, token.first)
+		}
+		if hook := g.config.OnTieredToken; hook != nil {
+			hook(token.wait, token.first, token.tier)
+		}
 		h.made.Add(1)
 	}
 	for _, call := range events {

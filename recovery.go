@@ -9,7 +9,7 @@ const recoveryTokens = 2
 type Recovery struct {
 	// Moves are those that came before it had recovered from the last.
 	Moves []Move
-	// Wait is its longest wait between tokens meanwhile, and Failed means that it ended in an error.
+	// Wait is its longest wait between tokens meanwhile, or 0 for batch work. Failed means that it ended in an error.
 	Wait   time.Duration
 	Failed bool
 }
@@ -34,7 +34,7 @@ func (k *sink) recoverBy(wait span) {
 }
 
 func (k *sink) noteRecoveryWait(wait span) {
-	if len(k.tokens) > 0 {
+	if len(k.tokens) > 0 && k.tier > Batch {
 		k.recovery.Wait = max(k.recovery.Wait, wait.length())
 	}
 }

@@ -35,7 +35,7 @@ type resumeCount struct{ resumes, tokens int32 }
 
 // privileged reports whether a resume counts as work that the cluster has already accepted.
 func (l *resumeLedger) privileged(place *cursor, brought receipt, now clock.Time) bool {
-	if !brought.signed || int(place.resumes)-place.tokens > maxResumes || time.Since(brought.issued).Abs() > resumeWindow {
+	if !brought.signed || int(place.resumes)-place.tokens > maxResumes || time.Since(brought.issued).Abs() > brought.window() {
 		return false
 	}
 	if l.current == nil || now-l.turnedAt > resumeWindow {

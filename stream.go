@@ -28,6 +28,7 @@ type Stream struct {
 	taken   int
 	// recovering counts down the tokens that end a recovery. It is guarded by the node's lock.
 	recovering int
+	tier       Tier
 
 	mu        sync.Mutex
 	tokens    []Token
@@ -61,6 +62,7 @@ func newStream(g *Gateway, request *Request, place cursor, brought receipt) *Str
 		gateway: g, ready: make(chan struct{}, 1), seen: place.tokens, cursor: place, cached: brought.cached, resumed: request.Cursor != "",
 		where:      owner.Whereabouts{Build: brought.where.Build, Makers: brought.where.AllMakers()}, // for a cursor from before it has a route
 		resumable:  request.Resumable,
+		tier:       tierOf(request, brought),
 		mayHandOff: request.Resumable && !request.Stays,
 		hasCursor:  request.KeepsStartCursor || request.Cursor != "",
 		tokens:     make([]Token, 0, min(request.MaxTokens, 256)),
@@ -157,7 +159,7 @@ func (s *Stream) AppendCursor(dst []byte, n int) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.cursor.advance(s.tokens[s.cursor.tokens-s.seen : n-s.seen])
-	return s.cursor.encode(dst, receipt{where: s.where, cached: s.cached, issued: time.Now()})
+	return s.cursor.encode(dst, receipt{where: s.where, cached: s.cached, tier: s.tier, issued: time.Now()})
 }
 
 // Route returns the names of the holders that run the generation, by stage.
@@ -238,8 +240,8 @@ func (k *sink) Token(token Token, note []byte, now clock.Time) {
 	if k.recovering > 0 {
 		k.recoverBy(wait)
 	}
-	if k.gateway.config.OnToken != nil {
-		k.gateway.hooks.addToken(wait.length(), first)
+	if k.gateway.config.OnToken != nil || k.gateway.config.OnTieredToken != nil {
+		k.gateway.hooks.addToken(tokenWait{wait.length(), first, k.tier})
 	}
 	k.mu.Lock()
 	if len(note) > 0 {
@@ -251,6 +253,9 @@ func (k *sink) Token(token Token, note []byte, now clock.Time) {
 
 // countPrompt adds the generation to those that wait for a first token, or takes it away.
 func (k *sink) countPrompt(sign int) {
+	if k.tier == Batch { // it holds up no other
+		return
+	}
 	waiting := &k.gateway.troubles.prompts
 	waiting.count += sign
 	waiting.tokens += sign * (k.story.promptTokens + k.story.seenTokens)

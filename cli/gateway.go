@@ -26,7 +26,7 @@ const balancerDelay = time.Second
 
 // gatewayFlags are those that `up` passes on to gateways.
 type gatewayFlags struct {
-	APIKeys        string        `name:"api-keys" type:"path" placeholder:"FILE" help:"The keys that clients must send, one to a line, each perhaps with name=NAME and weight=NUMBER. A change takes effect within a second, or at once on SIGHUP. Without them, anyone on this machine may ask, and --http must be on loopback."`
+	APIKeys        string        `name:"api-keys" type:"path" placeholder:"FILE" help:"The keys that clients must send, one to a line, each perhaps with name=NAME, weight=NUMBER and tier=priority, standard or batch. A change takes effect within a second, or at once on SIGHUP. Without them, anyone on this machine may ask, and --http must be on loopback."`
 	MaxGenerations int           `default:"20000" help:"Generations that one gateway runs at once. Past it, new requests get 429; resumes may double it. Higher takes more memory, and puts more streams on one process."`
 	Standby        baton.Standby `default:"budget" help:"Which generations keep a copy of their state on a peer: never, always, or budget for those that would take long to rebuild. Copies cost memory and bandwidth, and shorten recovery."`
 	NoZoneReserve  bool          `help:"With three or more zones, leave room only for the loss of a machine, and not of a zone. The fleet then admits more, and streams may wait or fail if it loses a zone while it is full."`

@@ -49,7 +49,7 @@ func (c *gatewayCommand) observe(config *baton.GatewayConfig) (*gatewayObserver,
 	}
 	config.OnNews, config.OnRecovery = o.page.News, o.page.AddRecovery
 	config.OnStatus = o.page.Status
-	config.OnToken = o.waits.Observe
+	config.OnTieredToken = o.waits.Observe
 	config.OnStart, config.OnEnd, config.OnSearch = o.history.AddTrace, o.history.AddTrace, o.history.Search
 	config.OnMove = func(move baton.Move) {
 		o.history.AddMove(move)

@@ -28,10 +28,10 @@ func (c *usageCommand) Run(ctx context.Context, stdout io.Writer) error {
 		return json.NewEncoder(stdout).Encode(report)
 	}
 	table := tabwriter.NewWriter(stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "DAY (UTC)\tKEY\tREQUESTS\tCOMPLETED\tPROMPT\tCACHED\tOUTPUT")
+	fmt.Fprintln(table, "DAY (UTC)\tKEY\tTIER\tREQUESTS\tCOMPLETED\tPROMPT\tCACHED\tOUTPUT")
 	for _, row := range report.Rows {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%d\t%d\n",
-			row.Day, printable(row.Key), row.Requests, row.Completed, row.PromptTokens, row.CachedTokens, row.OutputTokens)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\t%d\t%d\n",
+			row.Day, printable(row.Key), printable(row.Tier), row.Requests, row.Completed, row.PromptTokens, row.CachedTokens, row.OutputTokens)
 	}
 	note := func(count uint64, what string) {
 		if count > 0 {

@@ -61,6 +61,8 @@ type Request struct {
 	IgnoreEndOfText bool
 	// CacheSalt keeps stored prompts from requests with the same API key and another salt.
 	CacheSalt string
+	// ServiceTier lowers the API key's tier: "default" to standard, and "flex" to batch.
+	ServiceTier string
 }
 
 // New returns a client. It listens to the gateways' pulses from its first request until it has
@@ -125,6 +127,9 @@ func (r *Request) encode() (path string, body []byte, err error) {
 	}
 	if r.CacheSalt != "" {
 		fields["cache_salt"] = r.CacheSalt
+	}
+	if r.ServiceTier != "" {
+		fields["service_tier"] = r.ServiceTier
 	}
 	if err := r.addFields(fields); err != nil {
 		return "", nil, err

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,6 +16,7 @@ type Stream struct {
 	events *resume.Stream
 	data   []byte // the current event, if it has a token
 	id     string
+	tier   string
 	ending choice
 	cached int
 	ended  bool
@@ -24,6 +26,7 @@ type Stream struct {
 // chunk is the part of an event that the client reads.
 type chunk struct {
 	ID      string
+	Tier    string `json:"service_tier"`
 	Choices []choice
 	Usage   struct {
 		Details struct {
@@ -73,7 +76,7 @@ func (s *Stream) Next() bool {
 			return true
 		default:
 			c := decode(event.Data)
-			s.id, s.cached = c.ID, c.Usage.Details.Cached
+			s.id, s.tier, s.cached = c.ID, c.Tier, c.Usage.Details.Cached
 			if c.Choices[0].FinishReason != "" {
 				s.ending = c.Choices[0]
 			}
@@ -116,6 +119,9 @@ func (s *Stream) FinishReason() string { return s.ending.FinishReason }
 
 // CachedTokens returns, after a completion, how much of the prompt was found stored.
 func (s *Stream) CachedTokens() int { return s.cached }
+
+// ServiceTier is "priority", "default" or "flex" after a completion.
+func (s *Stream) ServiceTier() string { return cmp.Or(s.tier, "default") }
 
 // Resumes counts the times that the stream has gone on over a new connection.
 func (s *Stream) Resumes() int { return s.events.Resumes() }

@@ -9,6 +9,8 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+
+	"fernhollow.example/baton"
 )
 
 // account is an API key as the server knows it. It is never changed: a new set of keys has new
@@ -18,6 +20,7 @@ type account struct {
 	client string
 	name   string
 	weight float64
+	tier   baton.Tier
 	// alone means that there is no other key to keep room for.
 	alone bool
 	// revoked means that the key is no longer listed, and may only resume what was accepted.
@@ -31,7 +34,7 @@ func newAccount(key Key, tally *tally) *account {
 	client := hex.EncodeToString(digest[:])
 	return &account{
 		client: client, name: cmp.Or(key.Name, "key-"+client[:8]), weight: cmp.Or(key.Weight, 1), tally: tally,
-		counters: new(counters),
+		counters: new(counters), tier: key.Tier,
 	}
 }
 

@@ -162,6 +162,7 @@ func (s *Server) start(c *completion, r *http.Request, account *account, usedRes
 	c.Client, c.ClientName, c.Weight = account.client, account.name, account.weight
 	c.Contested = !account.alone
 	c.RequestID, c.Cursor = requestID(r), r.Header.Get(cursorHeader)
+	c.Tier = c.tierUnder(account)
 	c.KeepsStartCursor = r.Header.Get(startHeader) == "keep"
 	if c.Resumable || c.Cursor != "" {
 		c.Format = c.format(s.spelling())
@@ -200,7 +201,7 @@ func (s *Server) turnAway(r *http.Request, account *account, err error) error {
 	if answer.isRefusal() {
 		account.refused.Add(1)
 	}
-	if _, own := errors.AsType[*apiError](err); own && answer.status == http.StatusTooManyRequests {
+	if _, own := errors.AsType[*apiError](err); own && answer.status == http.StatusTooManyRequests && account.tier > baton.Batch {
 		s.gateway.NoteRefusal()
 	}
 	if errors.Is(err, model.ErrEngineLost) {

@@ -16,6 +16,7 @@ type Usage struct {
 	ID, RequestID       string
 	Accepted            time.Time
 	KeyName             string
+	Tier                baton.Tier
 	Model, ModelVersion string
 	// CachedTokens are part of PromptTokens. OutputTokens counts those that were sent to the client.
 	PromptTokens, CachedTokens, OutputTokens int
@@ -48,7 +49,7 @@ func (s *Server) startMeter(c *completion, keyName string) {
 		return
 	}
 	start := Usage{
-		ID: c.generation.ID(), RequestID: c.RequestID, Accepted: c.generation.Created(), KeyName: keyName,
+		ID: c.generation.ID(), RequestID: c.RequestID, Accepted: c.generation.Created(), KeyName: keyName, Tier: c.generation.Tier(),
 		Model: s.spec.Name, ModelVersion: s.gateway.ModelVersion(), PromptTokens: len(c.Prompt),
 	}
 	c.delivery.tokens.Store(int64(c.count))

@@ -37,8 +37,8 @@ func newReply(r *request, modelName, version string, generation *baton.Stream, t
 	default:
 		p.open, p.close = `{"index":0,"message":{"role":"assistant","content":`, `,"refusal":null},"logprobs":null`
 	}
-	p.head = fmt.Appendf(nil, `{"id":"%s%s","object":"%s","created":%d,"model":%s,"system_fingerprint":"%s","choices":[`,
-		prefix, generation.ID(), object, generation.Created().Unix(), quote(modelName), version)
+	p.head = fmt.Appendf(nil, `{"id":"%s%s","object":"%s","created":%d,"model":%s,"system_fingerprint":"%s",%s"choices":[`,
+		prefix, generation.ID(), object, generation.Created().Unix(), quote(modelName), version, r.tierMember(generation.Tier()))
 	return p
 }
 

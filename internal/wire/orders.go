@@ -121,6 +121,7 @@ type Bind struct {
 	Rank uint64
 	// Born is when the owner accepted the generation or last preempted it, since 1970. Older ones get memory first.
 	Born time.Duration
+	Tier Tier
 	// Waited is how long a generation that returns from a preemption has made no progress.
 	Waited time.Duration
 	// Positions is the most that the generation can reach, and Expected what it probably will.
@@ -167,7 +168,11 @@ func (m *Bind) fields(c *codec.Codec) {
 	c.Count(&m.Expected)
 	c.Duration(&m.Born)
 	c.Count(&m.Limit)
-	c.Bool(&m.Force)
+	tiered := m.Tier != Standard
+	c.Flags(&m.Force, &tiered)
+	if tiered {
+		m.Tier.Fields(c)
+	}
 	c.Bool(&m.Stored)
 	notes := m.NoteBytes > 0
 	c.Flags(&m.Urgent, &m.Returns, &m.Newest, &m.Seeking, &m.Resumes, &notes)

@@ -77,6 +77,7 @@ type Report struct {
 	Halting bool
 	// Crowding is as in link.Table.
 	Crowding time.Duration
+	Batch    BatchLoad
 }
 
 // Committed is the memory that no new work can have.
@@ -132,7 +133,11 @@ func (m *Report) fields(c *codec.Codec) {
 	codec.List(c, &m.Unheard, (*codec.Codec).Uint64)
 	c.Count(&m.Working)
 	m.CPU.fields(c)
-	c.Flags(&m.Draining, &m.Halting)
+	batch := m.Batch != BatchLoad{}
+	c.Flags(&m.Draining, &m.Halting, &batch)
+	if batch {
+		m.Batch.fields(c)
+	}
 	crowded, heavy := m.Crowding > 0, m.Extras != 0 || m.Longest != 0
 	loading := m.Loads > 0 || m.Read > 0
 	c.Flags(&m.Diskless, &crowded, &heavy, &loading)

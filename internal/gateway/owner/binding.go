@@ -202,7 +202,7 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	b := &Binding{id: o.newID(), generation: g, stage: stage, peer: p, index: len(p.bindings), role: m.Role}
 	b.serial, b.securedAt = b.id, now
 	m.Binding, m.Generation, m.Term, m.Source = b.id, g.id, p.permit.term, g.upstream(stage)
-	m.Stage, m.Sampling, m.Tag, m.Born = stage, g.sampling, g.tag, g.born
+	m.Stage, m.Sampling, m.Tag, m.Born, m.Tier = stage, g.sampling, g.tag, g.born, g.tier
 	if stage == len(g.slots)-1 || wire.KeepsNotes(o.config.Spec, stage) {
 		m.NoteBytes = g.noteBytes
 	}

@@ -23,6 +23,7 @@ func (r *Request) Fields(c *codec.Codec) {
 	c.Count(&r.NoteBytes)
 	c.String(&r.Client)
 	c.Float(&r.Weight)
+	r.Tier.Fields(c)
 	r.Earlier.Fields(c)
 	wire.KeyFields(c, (*wire.Key)(&r.Tag))
 	wire.KeyFields(c, &r.Names.Request)

@@ -63,6 +63,7 @@ type Request struct {
 	// Client says who asks. Clients never share state, and under overload they share the cluster by Weight.
 	Client string
 	Weight float64
+	Tier   wire.Tier
 	// Contested means that room is to be kept for other clients, even if none has asked yet.
 	Contested bool
 	// Overflow means that another cell had no room for it. It may use only room to spare.
@@ -154,6 +155,7 @@ type Generation struct {
 	left        leftState
 	born, rival time.Duration // see wire.Bind, and wire.Preempt.For
 	noteBytes   int           // see Request
+	tier        wire.Tier
 
 	// Relayed is as in wire.Unbind.
 	Relayed bool
@@ -247,7 +249,7 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 		slots: make([]slot, o.config.Spec.Stages), prompt: len(request.Prompt), sampling: request.Sampling,
 		ignoreEndOfText: request.IgnoreEndOfText, resumable: request.Resumable, resumed: request.Resumed,
 		hasCursor: request.HasCursor(),
-		tag:       request.Tag, names: request.Names, earlier: request.Earlier, noteBytes: request.NoteBytes,
+		tag:       request.Tag, names: request.Names, earlier: request.Earlier, noteBytes: request.NoteBytes, tier: request.Tier,
 	}
 	for _, tokens := range [][]model.Token{request.Prompt, request.Seen} {
 		for _, token := range tokens {
@@ -310,8 +312,8 @@ func (o *Owner) endStalled(now clock.Time) {
 	}
 	o.stallsCheckedAt = now
 	for _, g := range slices.Backward(o.generations) { // the last takes the place of one that ends
-		if now-g.progressAt > progressLimit {
-			o.end(g, ErrStalled, false, now)
+		if now-g.progressAt > g.patience() {
+			o.end(g, g.stall(), false, now)
 		}
 	}
 }

@@ -29,6 +29,9 @@ func (o *Owner) Launch(g *Generation, route []*Peer, now clock.Time) {
 	if o.config.Spec.Inexact {
 		began.Name = record.Inexact
 	}
+	if g.tier == wire.Batch {
+		began.Epoch.Number = record.Batch
+	}
 	o.record(began, g, now)
 	g.preempted, g.preemptedAs, g.followed, g.needsHeirs = false, 0, nil, false
 	for stage, p := range route {

@@ -18,8 +18,8 @@ type Holder = health.Holder
 // had caught up, it would be the busiest holder by far, with the coldest memory.
 const warmUpTime = 15 * time.Second
 
-// Live is the number of generations that a holder runs.
-func Live(h *Holder) int { return h.Link.Running() + h.Report.Others }
+// Live is the number of generations that a holder runs, without batch work.
+func Live(h *Holder) int { return max(allLive(h)-h.Report.Batch.Live, 0) }
 
 // load is Live for its speed, plus the part of the usual load that a newcomer is not yet ready for.
 func (f *Fleet) load(h *Holder, now clock.Time) float64 {

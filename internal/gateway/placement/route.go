@@ -62,6 +62,8 @@ type Request struct {
 	Common Prefix
 	// Accepted means that it is no new work: it goes to the warm holders, and no load refuses it.
 	Accepted bool
+	// Batch means that it may have only what is idle, and Returns that it is such work that was preempted.
+	Batch, Returns bool
 	// Leeway stretches the limits of admission, for a client that has had less than its share. It is from 0 to 1.
 	Leeway float64
 	// Contested means that there are other clients, even if none has asked yet.
@@ -117,6 +119,9 @@ func (f *Fleet) score(h *Holder, crowding time.Duration, now clock.Time) float64
 // displacement is the part of a score that steers accepted work, which nothing refuses, away from memory that is in use.
 // Standbys count where they would be dropped.
 func (f *Fleet) displacement(h *Holder, request *Request) float64 {
+	if request.Batch { // no other part of a score sees batch work
+		return f.fullness(h, 0)
+	}
 	if !request.Accepted || HasRoom(h, f.Bytes(h.Stage, request)+pinned(h)) {
 		return 0
 	}
@@ -141,7 +146,7 @@ func (f *Fleet) unseen(h *Holder) float64 {
 
 // homeScore is a holder's score as a stage of some home.
 func (f *Fleet) homeScore(h *Holder, home *Replica, now clock.Time) float64 {
-	own := float64(h.Link.Running())
+	own := ownLive(h)
 	score := f.score(h, home.crowding, now) - ownPreference*own/float64(Live(h)+1)
 	if Live(h) > 0 {
 		score += guestCost * max(1-guestShare*own/float64(Live(h)), 0)

@@ -112,6 +112,8 @@ type Need struct {
 	Backup *Replica
 	// LastResort accepts any holder that answers, even Away, or one that is short of room.
 	LastResort bool
+	// Batch is as in [Request].
+	Batch bool
 	// EvenSlow lets [Fleet.Place] choose a holder that is being left for being slow.
 	EvenSlow bool
 	// Unwanted marks holders that are no better than a last resort.
@@ -148,6 +150,9 @@ func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 		if f.Replica(h) != need.Backup {
 			score += time.Duration(f.random.Float64() * float64(own))
 		}
+		if need.Batch {
+			score += h.Report.Batch.Backlog
+		}
 		if !fits {
 			score += 3 * tier
 		}
@@ -183,6 +188,10 @@ func (f *Fleet) RebuildWait(h *Holder, now clock.Time) time.Duration {
 
 // ChargeRebuild is Charge for an orphan of some holder.
 func (f *Fleet) ChargeRebuild(h *Holder, need Need, now clock.Time) {
+	if need.Batch {
+		chargeBatch(h, need.Bytes, need.Positions)
+		return
+	}
 	Charge(h, need.Bytes, need.Positions)
 	h.Report.Rebuilds += time.Duration(need.Positions) * need.Away.Report.Bulk
 	f.orphansUntil[h] = max(f.orphansUntil[h], now) + time.Duration((f.gateways-1)*need.Positions)*need.Away.Report.Bulk

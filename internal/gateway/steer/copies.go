@@ -231,6 +231,9 @@ func (s *Gateway) newPlace(p *place, need placement.Need, limit int) *health.Hol
 }
 
 func (s *Gateway) wantsStandby(g *owner.Generation, h *health.Holder) bool {
+	if isBatch(g) {
+		return false
+	}
 	return s.config.Standby.Wants(g.Length(), listingOf(peerOf(h)).allowance) || s.relapsed(planOf(g), h.Stage)
 }
 

@@ -67,5 +67,5 @@ func (s policy) Ended(g *owner.Generation, err error, _ clock.Time) {
 	plan := planOf(g)
 	plan.setHome(nil)
 	s.running.Remove(g, plan.indexed)
-	s.admission.ended(plan, g.Length(), err)
+	s.admission.accountsOf(isBatch(g)).ended(plan, g.Length(), err)
 }

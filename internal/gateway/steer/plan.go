@@ -126,8 +126,8 @@ func movable(g *owner.Generation, from *health.Holder) bool {
 // review does for a generation what no event calls for, once in each round.
 func (s *Gateway) review(g *owner.Generation, now clock.Time) {
 	planOf(g).forgetRefusals(now)
-	s.admission.shares.chargeGrowth(planOf(g), g.Length(), now)
-	s.admission.follow(planOf(g), g.Length())
+	s.admission.sharesOf(g.Tier()).chargeGrowth(planOf(g), g.Length(), now)
+	s.admission.accountsOf(isBatch(g)).follow(planOf(g), g.Length())
 	s.rehome(g, now)
 }
 

@@ -83,6 +83,8 @@ func (s *Gateway) reconcileStage(p *place) {
 		}
 	case s.cutOff(p):
 		s.leaveAtOnce(p, deadLink)
+	case isBatch(p.g):
+		s.tendBatch(p)
 	case s.findsRoom(p):
 		s.moveToRoom(p)
 	case (verdict == health.Slow || verdict == health.Draining) && (!p.holder.Leaving && s.needsNoCopy(p) || p.plan.transfers.Pins()):

@@ -50,7 +50,7 @@ type Config struct {
 	Node      baton.Node
 	Tokenizer model.Tokenizer
 	Status    status.Source
-	// Waits gets the gateway's OnToken.
+	// Waits gets the gateway's OnTieredToken.
 	Waits   *metrics.Waits
 	History *history.Store
 	// Dir is where the page keeps its past.

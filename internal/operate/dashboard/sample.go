@@ -52,7 +52,7 @@ type condition struct {
 type sampler struct {
 	// Of the last sample, and touched only by the goroutine that samples.
 	at       time.Time
-	waits    metrics.Waits
+	waits    metrics.TierWaits
 	stats    baton.GatewayStats
 	wasReady bool
 
@@ -93,11 +93,8 @@ func (d *Dashboard) sample(now time.Time) {
 		last.at = now
 	}
 	stats := gateway.Stats() // first, so that the hooks have told of each failure that it counts
-	var waits metrics.Waits
-	gateway.BetweenHooks(func() {
-		waits = *d.config.Waits
-		d.config.Waits.First.Longest, d.config.Waits.Between.Longest = 0, 0
-	})
+	var waits metrics.TierWaits
+	gateway.BetweenHooks(func() { waits = d.config.Waits.TakePromised() })
 	interval := chronicle.Interval{
 		From: last.at, To: now, Failed: stats.Failed - last.stats.Failed, Refused: refusals(stats) - refusals(last.stats),
 		// A stall must show while it lasts, and not only once its token has come.

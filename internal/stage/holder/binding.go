@@ -24,6 +24,7 @@ type binding struct {
 	// What every step touches comes before storage.stored, to share cache lines.
 	owner      *owner // nil once retired
 	role       wire.Role
+	tier       wire.Tier
 	flow.Place     // among those that wait for a congested link
 	room       int // the positions that memory is claimed for
 	copied     int // the positions sent to a standby
@@ -257,6 +258,7 @@ func (h *Holder) assign(b *binding, o *owner, m *wire.Bind, now clock.Time) {
 	b.seen, b.acceptedAt, b.born = m.Seen, m.AcceptedAt, m.Born
 	b.readyAt, b.urgent, b.cold, b.workSince = -1, m.Urgent, m.Stored && m.Role == wire.Copying, now
 	b.service.noteReturn(m)
+	h.setTier(b, m.Tier)
 	h.byID.Put(b.id, b)
 	h.record(record.Bound, b, 0, 0, 0, now)
 	h.count(b, +1, now)
@@ -282,7 +284,7 @@ func (h *Holder) count(b *binding, sign int, now clock.Time) {
 	case b.role == wire.Current:
 		o.live += sign
 		h.stats.Live += sign
-		h.memory.most += int64(sign) * (h.bytesFor(b.positions) + wire.FieldsBytes(b.sampling.Fields))
+		h.countGrowth(b, sign)
 		h.reserve(b, sign > 0)
 	default:
 		h.stats.Spares += sign

@@ -48,7 +48,7 @@ func (h *Holder) inheritResults(spare *binding, m *wire.Activate, now clock.Time
 	}
 	o, cursor, blanked := spare.owner, spare.in.Cursor, b.firstToken()
 	terms := &wire.Bind{
-		Binding: spare.id, Generation: spare.generation, Role: spare.role, Sampling: spare.sampling, Urgent: spare.urgent, Born: spare.born,
+		Binding: spare.id, Generation: spare.generation, Role: spare.role, Sampling: spare.sampling, Urgent: spare.urgent, Born: spare.born, Tier: spare.tier,
 		Known: spare.known, Positions: spare.positions, Expected: spare.expected, Seen: spare.seen, AcceptedAt: spare.acceptedAt, NoteBytes: spare.noteBytes,
 	}
 	if b.remnant {

@@ -119,7 +119,7 @@ func (h *Holder) startRefill(b *binding, from int, now clock.Time) {
 	length := h.logStart(b)
 	m := &wire.Bind{
 		Binding: wire.Key{b.id, h.refills}.Next(nil)[0], Generation: b.generation, Role: wire.Current, Sampling: b.sampling,
-		Prompt: b.prompt, Known: length, Positions: length, Expected: length, Isolation: b.isolation, Born: b.born,
+		Prompt: b.prompt, Known: length, Positions: length, Expected: length, Isolation: b.isolation, Born: b.born, Tier: b.tier,
 	}
 	r := h.newBinding(m)
 	b.refill, r.refills, r.resume, r.limit = r, b, length, length

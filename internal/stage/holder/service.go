@@ -88,7 +88,7 @@ func (b *binding) returnsInVain(now clock.Time) bool {
 }
 
 func (b *binding) seniority() seniority {
-	return seniority{owing: b.principal().owesSteps(), born: b.born, generation: b.generation, refill: b.refills != nil}
+	return seniority{tier: b.tier, owing: b.principal().owesSteps(), born: b.born, generation: b.generation, refill: b.refills != nil}
 }
 
 func (b *binding) idleSince() clock.Time { return max(b.service.lastAt, b.workSince) }
@@ -106,9 +106,11 @@ func (h *Holder) rebuildTime(b *binding) time.Duration {
 	return cmp.Or(h.costs.Bulk, h.config.WarmUpPace) * time.Duration(b.computed())
 }
 
+func (b *binding) isLeaving() bool { return b.service.askedAt != 0 || b.stateless || !b.hasTaker() }
+
 func (h *Holder) useOf(b *binding, waited time.Duration, now clock.Time) use {
 	switch {
-	case b.service.askedAt != 0 || b.stateless || !b.hasTaker():
+	case b.isLeaving():
 		return leaving
 	case h.isStalled(b, now):
 		return stalled

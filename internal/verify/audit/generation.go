@@ -22,6 +22,7 @@ type generation struct {
 	completion     uint64
 	requeued       bool
 	inexact        bool
+	batch          bool
 	ending         record.Ending
 	endings        int
 	// bindings includes the owner, as the reader of the last stage, with number 0.
@@ -78,6 +79,7 @@ func (g *generation) add(p *Process, e *record.Event) {
 	case record.Began:
 		g.owner, g.began, g.prompt, g.stages = p, e.At, e.Count, int(e.Value)
 		g.brought, g.inexact = e.Count-e.Stage, e.Name == record.Inexact
+		g.batch = e.Epoch.Number == record.Batch
 		g.earlier, g.requeued, g.completion = e.Source, e.From == 1, e.Binding
 	case record.Emitted:
 		g.tokens = append(g.tokens, entry{kind: record.Emitted, at: e.At, value: e.Value, from: int32(e.From), to: int32(e.From + 1)})

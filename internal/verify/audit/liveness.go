@@ -11,6 +11,8 @@ import (
 const (
 	// stallLimit is the longest that a generation may go without progress.
 	stallLimit = 30 * time.Second
+	// batchStallLimit is that for batch work, which has no waitLimit.
+	batchStallLimit = 10 * time.Minute
 	// waitLimit is the longest wait for a token after a covered fault.
 	waitLimit = 5 * time.Second
 )
@@ -26,14 +28,17 @@ func (t *trial) checkEnding() {
 	case t.endings == 0 && t.owner.whole:
 		t.fail(NothingHangs, "its owner stopped in good order and never ended it")
 	}
-	end := t.horizon()
-	if end-t.began <= stallLimit {
+	end, limit := t.horizon(), stallLimit
+	if t.batch {
+		limit = batchStallLimit
+	}
+	if end-t.began <= limit {
 		return
 	}
 	last := t.began
 	for _, at := range append(t.progress(), end) {
 		at = min(at, end)
-		if at-last > stallLimit && at-t.ownerRunsFrom(last, at)-t.options.Tolerance > stallLimit {
+		if at-last > limit && at-t.ownerRunsFrom(last, at)-t.options.Tolerance > limit {
 			t.fail(NothingHangs, "it went %v with no progress and no ending", at-last)
 		}
 		last = max(last, at)
@@ -97,6 +102,9 @@ func (t *trial) ownerRunsFrom(from, to clock.Time) clock.Time {
 
 // checkWaits: after a covered fault on a stage in its route, a generation goes on within 5 s.
 func (t *trial) checkWaits() {
+	if t.batch {
+		return
+	}
 	for i := range t.options.Faults {
 		f := &t.options.Faults[i]
 		if !f.Covered || f.start() > t.horizon() || t.began > f.start()+waitLimit {

@@ -84,6 +84,9 @@ func (w *world) newClient(delay time.Duration, prompt, tokens int) *client {
 func (w *world) send(delay time.Duration, request owner.Request) *client {
 	c := &client{world: w, number: len(w.clients), request: request}
 	c.request.Tag = wire.Tag{uint64(c.number) + 1, uint64(w.now)} // a long run numbers its clients twice
+	if w.tiered {
+		c.request.Tier = oneOf(w.random, wire.Batch, wire.Batch, wire.Standard, wire.Priority)
+	}
 	if w.notes && c.seed()%4 > 0 {
 		c.request.Sampling.Fields = model.Fields(fmt.Sprintf(`{"n":%d}`, c.seed()%4))
 	}

@@ -148,7 +148,7 @@ type policyMutant struct {
 	patches    []patch
 }
 
-var policyMutants = slices.Concat(cellsMutants, juryMutants, sizesMutants, healthMutants, memoryMutants, copiesMutants, placementMutants, blameMutants, redoMutants, checksMutants)
+var policyMutants = slices.Concat(cellsMutants, juryMutants, sizesMutants, healthMutants, memoryMutants, tiersMutants, copiesMutants, placementMutants, blameMutants, redoMutants, checksMutants)
 
 var figures = regexp.MustCompile(`measured: .*`)
 

@@ -42,6 +42,8 @@ type mode struct {
 	juries bool
 	// divided: the fleet is a few tiny cells.
 	divided bool
+	// tiered: requests are of every tier.
+	tiered bool
 }
 
 type namedFault struct {

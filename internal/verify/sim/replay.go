@@ -59,6 +59,7 @@ type replay struct {
 	calls   int // so far
 	running map[int]*caller
 	waits   waits
+	batch   waits    // those of batch work, which are in no other figure
 	samples []sample // one for each second
 }
 

@@ -137,7 +137,7 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if long {
 		w.streamCalmly()
 	}
-	w.patient = m.patient
+	w.patient, w.tiered = m.patient, m.tiered
 	w.drawClients(m, crowd)
 	if m.stores && crowd == 0 && rand.New(rand.NewPCG(seed, 47)).IntN(2) == 0 {
 		w.skipAdmission()
@@ -317,7 +317,7 @@ func (w *world) awaitClients() {
 }
 
 func (w *world) patience() time.Duration {
-	if 2*w.network.lag > w.lease {
+	if 2*w.network.lag > w.lease || w.tiered {
 		return crawlLimit
 	}
 	return runLimit

@@ -93,6 +93,8 @@ func TestSeeds(t *testing.T) {
 					run = runHistories
 				case *onlyMode == forksMode.name:
 					run = runForks
+				case *onlyMode == tiersMode:
+					run = runInTiers
 				case *onlyMode == cellsMode:
 					run = runInCells
 				case *onlyMode == zonesMode.name:

@@ -75,7 +75,7 @@ func (t *traffic) firstPrompt(random *rand.Rand) []model.Token {
 
 func (t *traffic) newCaller(prompt []model.Token, random *rand.Rand, ended func(*caller)) *caller {
 	c := t.replay.newCaller(prompt, t.Output.draw(random), random, ended)
-	c.request.Client, c.request.Weight = t.Key, t.Weight
+	c.request.Client, c.request.Weight, c.request.Tier = t.Key, t.Weight, t.Tier
 	if random.Float64() < t.CancelShare {
 		c.cancelAt = random.IntN(c.request.MaxTokens)
 	}

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"fernhollow.example/baton/internal/wire"
 )
 
 // waits is what a workload's callers have seen. Times count from the start of traffic.
@@ -73,20 +75,31 @@ func (w *waits) ofRequestsSent(from, to time.Duration) (firsts []time.Duration, 
 	return firsts, refusals
 }
 
+func (r *replay) waitsOf(c *caller) *waits {
+	if c.request.Tier == wire.Batch {
+		return &r.batch
+	}
+	return &r.waits
+}
+
 func (r *replay) noteToken(c *caller, at time.Duration) {
-	s := r.waits.during(at)
+	s := r.waitsOf(c).during(at)
 	s.tokens++
 	if len(c.request.Seen) > 0 {
-		r.noteWait(c.tokenAt, at)
+		r.noteWait(c, at)
 		return
 	}
 	s.firsts = append(s.firsts, at-c.sentAt)
-	r.waits.noteAnswer(c, at)
+	r.waitsOf(c).noteAnswer(c, at)
 }
 
-func (r *replay) noteWait(from, to time.Duration) {
+func (r *replay) noteWait(c *caller, to time.Duration) {
+	from := c.tokenAt
 	extra := max(to-from-r.file.Cluster.tokenTime(), 0)
-	r.waits.during(to).extras.add(extra)
+	r.waitsOf(c).during(to).extras.add(extra)
+	if c.request.Tier == wire.Batch {
+		return
+	}
 	for _, f := range r.fired {
 		if extra > f.worstExtra && to > f.at && from < f.until {
 			f.worstExtra = extra
@@ -95,7 +108,7 @@ func (r *replay) noteWait(from, to time.Duration) {
 }
 
 func (r *replay) noteEnding(c *caller, at time.Duration, cause error) {
-	w := &r.waits
+	w := r.waitsOf(c)
 	w.during(at).endings[c.outcome]++
 	if cause != nil {
 		countUp(&w.causes, cause.Error())
@@ -105,7 +118,7 @@ func (r *replay) noteEnding(c *caller, at time.Duration, cause error) {
 		w.noteAnswer(c, at)
 	case c.outcome != failed:
 	case len(c.request.Seen) > 0:
-		r.noteWait(c.tokenAt, at)
+		r.noteWait(c, at)
 	default:
 		w.noteAnswer(c, at)
 	}

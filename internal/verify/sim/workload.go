@@ -9,6 +9,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"fernhollow.example/baton/internal/wire"
 )
 
 // seconds is a time in a workload file, counted from the start of traffic.
@@ -83,9 +85,10 @@ type trafficClass struct {
 	SamePromptShare float64 `json:"same_prompt_share"`
 	CancelShare     float64 `json:"cancel_share"`
 	Chat            *chat   `json:"chat"`
-	// Key and Weight are those of the class's API key. Only tests set them.
-	Key    string  `json:"-"`
-	Weight float64 `json:"-"`
+	// Key, Weight and Tier are those of the class's API key. Only tests set them.
+	Key    string    `json:"-"`
+	Weight float64   `json:"-"`
+	Tier   wire.Tier `json:"-"`
 }
 
 // chat makes each prompt of a closed-loop client the last prompt, its answer and a new message.

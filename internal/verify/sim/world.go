@@ -116,6 +116,7 @@ type world struct {
 	checker    *audit.Checker
 	meddling   bool
 	patient    bool    // see mode
+	tiered     bool    // see mode
 	randomJobs float64 // the share of jobs that are filled at random
 	digest     uint64
 	problems   []string
