@@ -169,12 +169,12 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		o.unsubscribe(m.Pair)
 	case *wire.Report:
 		o.takeReport(p, m, now)
-	case *wire.Kept, *wire.IdleTurns, *wire.Warning, *wire.Crashed, *wire.Located, *wire.Judged, *wire.CheckDue, *wire.Checked, *wire.Convictions:
+	case *wire.Kept, *wire.IdleTurns, *wire.Warning, *wire.Crashed, *wire.Located, *wire.Introductions, *wire.Judged, *wire.CheckDue, *wire.Checked, *wire.Convictions:
 		o.config.Policy.Heard(p, m, now)
 	case *wire.Ready:
 		o.with(m.Binding, func(b *Binding) { o.takeReady(b, m, now) })
 	case *wire.Advanced:
-		o.with(m.Binding, func(b *Binding) { b.takeAdvanced(m, now) })
+		o.with(m.Binding, func(b *Binding) { o.takeAdvanced(b, m, now) })
 	case *wire.Secured:
 		o.with(m.Reader, func(b *Binding) { o.takeSecured(b, m, now) })
 	case *wire.Reused:

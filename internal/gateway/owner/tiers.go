@@ -20,10 +20,10 @@ func (batchStalledError) Error() string {
 // Tier is as in [Request].
 func (g *Generation) Tier() wire.Tier { return g.tier }
 
-// patience is how long the generation may make no progress. It leaves a second to notice.
+// patience is how long the generation may make no progress. It leaves time to notice, also by a slow clock.
 func (g *Generation) patience() time.Duration {
 	if g.tier == wire.Batch {
-		return wire.BatchPatience - time.Second
+		return wire.BatchPatience * 99 / 100
 	}
 	return progressLimit
 }

@@ -191,9 +191,6 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	if err := s.Vouch(r.Earlier, len(r.Seen)); err != nil {
 		return nil, err
 	}
-	if err := s.leaveToOthers(r.Earlier, now); err != nil {
-		return nil, err
-	}
 	records, err := s.findRecords(r, now)
 	if err != nil {
 		return nil, err
@@ -301,11 +298,6 @@ func (s *Gateway) relaunch(g *owner.Generation, now clock.Time) {
 	request := placement.Request{Known: g.Length(), Expected: p.expected, Positions: p.positions, Extras: p.extras, Batch: isBatch(g)}
 	request.Returns = request.Batch && g.Earlier().Generation == 0
 	request.Accepted = !request.Returns
-	for stage := range s.config.Spec.Stages {
-		if h, _ := s.earlierHolders(g.Earlier(), stage); h != nil && h.HeardAt == 0 && h.Link.Silence(now) < FirstAnswerTime && h.Verdict != health.Gone {
-			return // its state is worth waiting a moment for
-		}
-	}
 	s.findWarm(&request, g.Earlier(), nil, now)
 	s.findLeft(&request, g)
 	home, err := s.fleet.Route(s.admission.route, &request, now)

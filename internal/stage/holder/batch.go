@@ -113,7 +113,8 @@ func (h *Holder) keepSlack(now clock.Time) {
 		if lacking <= 0 {
 			return
 		}
-		if b.role == wire.Current && b.refills == nil && !b.isLeaving() {
+		runs := b.role == wire.Current && b.refills == nil && b.owner != nil
+		if runs && !b.isLeaving() {
 			h.askToLeave(b, 0, now)
 			h.unflushed = true
 		}

@@ -171,7 +171,7 @@ func TestBatchWorkFailsAfterTenMinutesWithoutProgress(t *testing.T) {
 	s, job := crowdedOut(t, 420)
 	s.runUntil(11*time.Minute, func() bool { return job.done })
 	waited := job.endedAt - job.tokenAt
-	s.expect(errors.Is(job.err, owner.ErrStalled) && waited.Round(10*time.Second) == 10*time.Minute, "it ended with %v after %v", job.err, waited)
+	s.expect(errors.Is(job.err, owner.ErrStalled) && waited.Round(20*time.Second) == 10*time.Minute, "it ended with %v after %v", job.err, waited)
 	s.verdict()
 }
 
