@@ -245,7 +245,7 @@ func (g *Generation) MayAdoptOnceLost(stage int) bool {
 func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time) *Generation {
 	g := &Generation{
 		index: len(o.generations), sink: sink, history: o.historyPool.NewArray(), progressAt: now,
-		positions: len(request.Prompt) + request.MaxTokens, expected: expected, born: o.config.ClockStart + now,
+		positions: len(request.Prompt) + request.MaxTokens, expected: expected, born: o.config.ClockStart + now - headStart(request.Tier),
 		slots: make([]slot, o.config.Spec.Stages), prompt: len(request.Prompt), sampling: request.Sampling,
 		ignoreEndOfText: request.IgnoreEndOfText, resumable: request.Resumable, resumed: request.Resumed,
 		hasCursor: request.HasCursor(),

@@ -20,6 +20,15 @@ func (batchStalledError) Error() string {
 // Tier is as in [Request].
 func (g *Generation) Tier() wire.Tier { return g.tier }
 
+// headStart makes a priority generation older than the others until its first preemption. One that always went
+// first would keep them from memory until they failed.
+func headStart(tier wire.Tier) time.Duration {
+	if tier == wire.Priority {
+		return time.Hour
+	}
+	return 0
+}
+
 // patience is how long the generation may make no progress. It leaves time to notice, also by a slow clock.
 func (g *Generation) patience() time.Duration {
 	if g.tier == wire.Batch {

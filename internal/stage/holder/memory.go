@@ -268,7 +268,7 @@ func (h *Holder) insistOnRoom(b *binding, bytes int64, now clock.Time) bool {
 	if h.free() < bytes && h.standbyToUnload(b, now) != nil {
 		return false
 	}
-	if h.free()+h.standbyBytes(now) >= bytes && h.dropStandbys(bytes, !h.store.Spills(now) || h.runningFit() && !h.store.Writing(now), now) {
+	if h.free()+h.standbyBytes(now) >= bytes && h.dropStandbys(b, bytes, !h.store.Spills(now) || h.runningFit() && !h.store.Writing(now), now) {
 		return true
 	}
 	return h.free()+h.ownChunkBytes(b) >= bytes
@@ -389,10 +389,13 @@ func (h *Holder) standbyBytes(now clock.Time) int64 {
 }
 
 // dropStandbys gives up standbys until some bytes are free. A cold one takes little while the disk works.
-func (h *Holder) dropStandbys(bytes int64, evenCold bool, now clock.Time) bool {
+func (h *Holder) dropStandbys(needy *binding, bytes int64, evenCold bool, now clock.Time) bool {
 	for _, b := range slices.Clone(h.bindings) {
 		if h.free() >= bytes {
 			break
+		}
+		if needy.isBatch() && !b.isBatch() {
+			continue
 		}
 		frees := h.holdsMemory(b) || b.fetched > 0 || evenCold && b.claimed+h.overflow() > 0
 		if frees && b.isExpendable(now) {

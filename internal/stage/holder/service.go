@@ -88,7 +88,7 @@ func (b *binding) returnsInVain(now clock.Time) bool {
 }
 
 func (b *binding) seniority() seniority {
-	return seniority{tier: b.tier, owing: b.principal().owesSteps(), born: b.born, generation: b.generation, refill: b.refills != nil}
+	return seniority{batch: b.isBatch(), owing: b.principal().owesSteps(), born: b.born, generation: b.generation, refill: b.refills != nil}
 }
 
 func (b *binding) idleSince() clock.Time { return max(b.service.lastAt, b.workSince) }

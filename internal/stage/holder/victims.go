@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"fernhollow.example/baton/internal/wire"
 )
 
 // This file decides whose memory goes to whom. It reads no holder, and changes nothing.
@@ -16,7 +14,7 @@ const patience = time.Second
 // seniority orders the claims to memory. Every holder puts two generations in the same order,
 // so neither can hold one stage against the other while it waits for a second.
 type seniority struct {
-	tier wire.Tier
+	batch bool
 	// owing puts a victim first that must finish some steps before it can leave.
 	owing      bool
 	born       time.Duration // see wire.Bind
@@ -27,8 +25,7 @@ type seniority struct {
 
 // compare is negative if s goes first.
 func (s seniority) compare(other seniority) int {
-	return cmp.Or(trueFirst(s.tier > wire.Batch, other.tier > wire.Batch),
-		trueFirst(s.owing, other.owing), cmp.Compare(other.tier, s.tier), cmp.Compare(s.born, other.born),
+	return cmp.Or(trueFirst(!s.batch, !other.batch), trueFirst(s.owing, other.owing), cmp.Compare(s.born, other.born),
 		cmp.Compare(s.generation, other.generation), trueFirst(s.refill, other.refill))
 }
 
@@ -77,8 +74,8 @@ type shortfall struct {
 // outranks reports whether a shortfall may be met from an occupant.
 func (s shortfall) outranks(o occupant) bool {
 	switch {
-	case s.tier != o.tier && min(s.tier, o.tier) == wire.Batch:
-		return s.tier > o.tier
+	case s.batch != o.batch:
+		return o.batch
 	case o.use >= stalled:
 		return true
 	case s.compare(o.seniority) < 0:

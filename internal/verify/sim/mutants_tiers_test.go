@@ -23,6 +23,6 @@ var tiersMutants = []policyMutant{
 		{"gateway/steer/tiers.go", "(1 + leeway) / 2", "leeway / 2"},
 	}},
 	{"priority keeps its memory", "TestAnOlderStandardStreamIsPreemptedBeforeAPriorityOne", []patch{
-		{"stage/holder/victims.go", "cmp.Compare(other.tier, s.tier), ", ""},
+		{"gateway/owner/tiers.go", "time.Hour", "0"},
 	}},
 }
