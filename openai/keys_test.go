@@ -45,7 +45,7 @@ func TestKeysChangeUnderRunningStreams(t *testing.T) {
 	if f.SetKeys(nil) == nil || f.SetKeys([]Key{{Secret: "new", Weight: -1}}) == nil {
 		t.Error("bad keys were taken")
 	}
-	wantSame(t, f.SetKeys([]Key{{"kept", "search", 3}, {Secret: "new"}}), nil)
+	wantSame(t, f.SetKeys([]Key{{Secret: "kept", Name: "search", Weight: 3}, {Secret: "new"}}), nil)
 	f.get("/v1/models", "Authorization", "Bearer old").wantError(http.StatusUnauthorized, "invalid_api_key")
 	f.get("/v1/models", "Authorization", "Bearer new").body()
 

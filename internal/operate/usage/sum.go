@@ -73,7 +73,7 @@ type request struct {
 }
 
 func requestOf(l *line) request {
-	who := unique.Make(payer{l.Key, cmp.Or(l.Tier, "standard")})
+	who := unique.Make(payer{l.Key, l.Tier})
 	r := request{who, int32(l.Accepted.Unix() / secondsPerDay), l.PromptTokens, l.CachedTokens, l.OutputTokens, ended}
 	switch l.Outcome {
 	case dropped:

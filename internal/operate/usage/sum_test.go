@@ -17,9 +17,10 @@ import (
 const sample = "testdata/usage-v1.jsonl"
 
 var sampleSum = Report{Unended: 1, Unanswered: 1, Dropped: 7, Rows: []Row{
-	{Day: "2027-01-07", Key: "search", Requests: 1, Completed: 1, PromptTokens: 1000, CachedTokens: 64, OutputTokens: 150},
-	{Day: "2027-01-08", Key: "café", Requests: 1, PromptTokens: 5, OutputTokens: 40},
-	{Day: "2027-01-08", Key: "search", Requests: 1, PromptTokens: 20, OutputTokens: 3},
+	{Day: "2027-01-07", Key: "search", Tier: "standard", Requests: 1, Completed: 1, PromptTokens: 1000, CachedTokens: 64, OutputTokens: 150},
+	{Day: "2027-01-08", Key: "café", Tier: "batch", Requests: 1, PromptTokens: 5, OutputTokens: 40},
+	{Day: "2027-01-08", Key: "search", Tier: "priority", Requests: 1, PromptTokens: 20, OutputTokens: 3},
+	{Day: "2027-01-08", Key: "search", Tier: "standard", Requests: 1, PromptTokens: 20, OutputTokens: 3},
 }}
 
 func sampleText(t *testing.T) string {
@@ -60,7 +61,7 @@ func TestTheSampleHasOneSumHoweverItWasCopied(t *testing.T) {
 		"windows.jsonl":    strings.Repeat("\ufeff"+strings.ReplaceAll(text, "\n", "\r\n\r\n"), 2),
 		"wide.jsonl":       wide,
 		"joined.jsonl":     strings.ReplaceAll(text, "\n", ""),
-		"newer.jsonl":      strings.ReplaceAll(text, "}\n", `,"tier":"batch"}`+"\n"),
+		"newer.jsonl":      strings.ReplaceAll(text, "}\n", `,"region":"eu"}`+"\n"),
 		"usage-1.jsonl.1":  text + strings.Repeat("\x00", 1<<17),
 		"usage-1.jsonl.gz": packed.String(),
 	} {

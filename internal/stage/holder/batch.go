@@ -82,6 +82,32 @@ func (h *Holder) evictBatch(bytes int64, now clock.Time) {
 		}
 		if h.free() < bytes && !b.dropped {
 			h.forgetLeftLog(b)
+			h.forgetPassedLog(b)
+		}
+	}
+}
+
+// forgetPassedLog frees the outputs that have passed every stage, even if a rebuild is reading them again.
+func (h *Holder) forgetPassedLog(b *binding) {
+	passed := b.service.passed
+	if b.in.Cursor > b.known { // its last input is a token, made of all earlier outputs
+		passed = b.in.Cursor - 1
+	}
+	if b.owner != nil && !h.isLast() {
+		h.forgetLog(b, min(passed, b.log.Len()))
+		h.wantRefill(b)
+	}
+}
+
+// lendUnused frees the claims of higher tiers that have long had no input. They may be waiting at an earlier
+// stage, for the room of batch outputs that must pass this one. Their first input takes the memory back.
+func (h *Holder) lendUnused(bytes int64, now clock.Time) {
+	for _, b := range h.bindings {
+		if h.free() >= bytes {
+			return
+		}
+		if b.hasUnusedClaim() && !b.isBatch() && h.isStalled(b, now) {
+			h.setClaim(b, 0, b.extraBytes)
 		}
 	}
 }

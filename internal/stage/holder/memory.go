@@ -262,6 +262,7 @@ func (h *Holder) runningFit() bool { return h.committed() <= h.capacity() }
 func (h *Holder) insistOnRoom(b *binding, bytes int64, now clock.Time) bool {
 	h.takeBackUnused(b, bytes, now)
 	if b.isBatch() { // it leaves what protects the higher tiers
+		h.lendUnused(bytes, now)
 		return h.free()+h.ownChunkBytes(b) >= bytes
 	}
 	h.forgetSentLogs(bytes)
@@ -286,14 +287,17 @@ func (h *Holder) ownChunkBytes(b *binding) int64 {
 	return min(own, h.overflow())
 }
 
+func (b *binding) hasUnusedClaim() bool {
+	return b.role == wire.Current && b.in.Cursor == 0 && b.room > 0
+}
+
 // takeBackUnused sends younger bindings that still wait for their first input back into the line, until some bytes are free.
 func (h *Holder) takeBackUnused(needy *binding, bytes int64, now clock.Time) {
 	for _, b := range h.bindings {
 		if h.free() >= bytes {
 			return
 		}
-		unused := b.role == wire.Current && b.in.Cursor == 0 && b.room > 0
-		if unused && bySeniority(needy, b) < 0 {
+		if b.hasUnusedClaim() && bySeniority(needy, b) < 0 {
 			h.setClaim(b, 0, b.extraBytes)
 			h.joinLine(b, now)
 		}

@@ -4,6 +4,9 @@ var tiersMutants = []policyMutant{
 	{"batch work is evicted at once", "TestAStandardStreamWaitsForNoBatchMemory", []patch{
 		{"stage/holder/batch.go", "h.memory.batch.claimed == 0 || h.free() >= bytes", "true"},
 	}},
+	{"unused claims are lent", "TestUnsentBatchOutputsBlockNoStandardRequest", []patch{
+		{"stage/holder/memory.go", "h.lendUnused(bytes, now)", ""},
+	}},
 	{"batch work goes last", "TestBatchWorkDelaysNoFirstTokenAndIsNotScaledOn", []patch{
 		{"stage/schedule/schedule.go", "b.Tier() == wire.Batch", "false"},
 	}},

@@ -38,6 +38,7 @@ var fleetShapes = map[string]func(*workload){
 		w.Cluster.Work, w.Cluster.MemoryMiB, w.Traffic[0].Prompt = 12_000, 0, lengths{4, 0, 4}
 	},
 	"memory, with standbys": func(w *workload) { w.Cluster.Work = 1200 },
+	"large logs":            func(w *workload) { w.Cluster.ActivationBytes, w.Cluster.MemoryMiB = 1024, 24 },
 	"dear calls":            func(w *workload) { w.Cluster.Work, w.Cluster.StepDelayMS, w.Cluster.CallCostMS = 1200, 0, 20 },
 }
 
@@ -192,4 +193,19 @@ func TestAStandardStreamWaitsForNoBatchMemory(t *testing.T) {
 	if beside > alone+10*time.Millisecond {
 		t.Error("want no difference")
 	}
+}
+
+// The batch prompt runs ahead of a slow second stage. Its outputs can leave the first only if it gets memory at the second.
+func TestUnsentBatchOutputsBlockNoStandardRequest(t *testing.T) {
+	s := newScript(t, func(s *setup) { s.stages, s.activationBytes, s.window = 2, 1024, 4096 }, roomFor(1, 2000))
+	job := s.unrefused(0, 1800, 2)
+	job.request.Tier = wire.Batch
+	s.await("a route", func() bool { return job.stream != nil && job.stream.route != nil })
+	s.at(job, 1).holder.SetMemory(wire.Reservation(s.spec, 1, 2200))
+	s.at(job, 1).engine.slowness = 10
+	s.runFor(300 * time.Millisecond)
+	began, chat := s.now, s.unrefused(0, 1800, 2)
+	s.verdict()
+	measured(t, "the standard request ended with %v after %v", chat.err, chat.endedAt-began)
+	s.expect(chat.err == nil && job.err == nil, "the batch request ended with %v", job.err)
 }
