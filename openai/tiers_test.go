@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -72,11 +73,11 @@ func TestARequestMayOnlyLowerItsKeysTier(t *testing.T) {
 func TestAResumeKeepsItsTier(t *testing.T) {
 	t.Parallel()
 	f := tieredFront(t)
-	const members = `"stream":true,"resumable":true,"return_token_ids":true,"max_tokens":3,"service_tier":%q`
+	const members = `"stream":true,"resumable":true,"return_token_ids":true,"max_tokens":3,"service_tier":%s`
 	for began, resumed := range map[string]string{"flex": "priority", "default": "priority", "priority": "flex"} {
 		first := f.post(askf(members, began), "Authorization", "Bearer priority").body()
 		seen := regexp.MustCompile(`id: (\S+)\n.*"token_ids":(\[\d+\])`).FindStringSubmatch(first)
-		rest := f.post(askf(members+`,"seen_token_ids":%s`, resumed, seen[2]), "Authorization", "Bearer priority", cursorHeader, seen[1]).body()
+		rest := f.post(askf(members+`,"seen_token_ids":%s`, resumed, json.RawMessage(seen[2])), "Authorization", "Bearer priority", cursorHeader, seen[1]).body()
 		wantSame(t, tierIn(rest), began)
 	}
 }

@@ -3,8 +3,9 @@ package metrics
 import (
 	"time"
 
-	"fernhollow.example/baton"
 	"github.com/prometheus/client_golang/prometheus"
+
+	"fernhollow.example/baton"
 )
 
 const ms = time.Millisecond

@@ -71,7 +71,7 @@ func (h *Holder) evictBatch(bytes int64, now clock.Time) {
 		if h.free() >= bytes {
 			return
 		}
-		if b.pins > 0 || b.dropped {
+		if b.pins > 0 || b.dropped || b.refills != nil { // unsent outputs cannot leave before their refill is done
 			continue
 		}
 		if !b.isLeaving() {
