@@ -14,7 +14,7 @@ var tiersMutants = []policyMutant{
 		{"gateway/steer/tiers.go", "if batch {", "if false {"},
 	}},
 	{"batch work has the kept room", "TestBatchWorkInTheKeptRoomAddsNothingToAZonesLoss", []patch{
-		{"gateway/placement/batch.go", "= 0.88, 0.94", "= 0.66, 0.66"},
+		{"gateway/placement/batch.go", "= 0.88, 0.94", "= 0.5, 0.5"},
 	}},
 	{"admission ignores batch work", "TestBatchWorkInTheKeptRoomAddsNothingToAZonesLoss", []patch{
 		{"gateway/placement/holder.go", "-h.Report.Batch.Live", ""},
