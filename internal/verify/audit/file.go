@@ -58,7 +58,8 @@ func Create(dir string) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("audit record: %w", err)
 	}
-	head := header{Format: format, Machine: machine, PID: os.Getpid(), Clock: clock.Now(), Wall: time.Now(), RawClock: true}
+	head := header{Format: format, Machine: machine, PID: os.Getpid(), RawClock: true}
+	head.Clock, head.Wall = readTogether(clock.Now, time.Now)
 	line, _ := json.Marshal(head) // plain fields cannot fail
 	line = append(line, '\n')
 	if _, err := file.Write(line); err != nil {
