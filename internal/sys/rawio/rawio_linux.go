@@ -82,8 +82,8 @@ func RetransmitEvenly(fd uintptr) {
 // Delivered reports what the network has done to a socket's writes. It returns false if they say
 // nothing of the network, because the peer has stopped reading or has been silent for a second.
 func Delivered(fd uintptr) (Delivery, bool) {
-	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil || info.Snd_wnd < info.Notsent_bytes || info.Unacked > 0 && info.Last_ack_recv > 1000 {
+	info := tcpInfo(fd)
+	if info.State == 0 || info.Snd_wnd < info.Notsent_bytes || info.Unacked > 0 && info.Last_ack_recv > 1000 {
 		return Delivery{}, false
 	}
 	const open = 0 // TCP_CA_Open, the state with no sign of congestion
@@ -109,4 +109,10 @@ func Unanswered(fd uintptr) time.Duration {
 		return 0
 	}
 	return time.Duration(info.Last_ack_recv) * time.Millisecond
+}
+
+// LimitUnsent has a TCP socket's buffer grow with its path, even if its size was set, but hold only so many bytes that have yet to leave.
+func LimitUnsent(fd uintptr, bytes int) {
+	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0) // Linux before 5.14 keeps the size
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes)
 }

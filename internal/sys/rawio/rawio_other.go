@@ -45,3 +45,6 @@ func Unread(uintptr) bool { return false }
 
 // Unanswered is known only on Linux.
 func Unanswered(uintptr) time.Duration { return 0 }
+
+// LimitUnsent works only on Linux.
+func LimitUnsent(uintptr, int) {}
