@@ -80,3 +80,6 @@ func (g *Gateway) isPrivate(address string) bool {
 	}
 	return to.Scheme != "http" || to.Hostname() == "localhost" || net.ParseIP(to.Hostname()).IsLoopback()
 }
+
+// URL is [GatewayConfig.URL].
+func (g *Gateway) URL() string { return g.config.URL }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/http/connlimit"
+	"fernhollow.example/baton/internal/http/mux"
 	"fernhollow.example/baton/internal/sys/rawio"
 )
 
@@ -39,9 +40,8 @@ type connection struct {
 	followed bool
 	resent   uint32
 
-	socket    syscall.RawConn // nil if Conn is not a plain socket, and then all goes to the backlog
-	offered   []byte
-	writeOnce func(fd uintptr) // made once, to spare an allocation for each token
+	socket syscall.RawConn // nil unless it runs over plain TCP
+	stream *mux.Stream     // nil unless that socket is shared
 }
 
 type connectionKey struct{}
@@ -54,15 +54,14 @@ func connectionOf(ctx context.Context) *connection { return ctx.Value(connection
 
 func newConnection(conn *connlimit.Conn, all *connections, turns *turns) *connection {
 	c := &connection{Conn: conn, all: all, turns: turns}
-	if socket, ok := conn.Conn.(*net.TCPConn); ok {
+	carrier := conn.Conn
+	if c.stream, _ = carrier.(*mux.Stream); c.stream != nil {
+		carrier = c.stream.Carrier()
+	}
+	if socket, ok := carrier.(*net.TCPConn); ok {
 		c.socket, _ = socket.SyscallConn()
 		_ = c.socket.Control(rawio.RetransmitEvenly) // or three losses in a row look like a dead gateway
 		c.host = socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
-	}
-	c.writeOnce = func(fd uintptr) {
-		if n, err := rawio.Write(fd, c.offered); err == nil {
-			c.offered = c.offered[n:]
-		}
 	}
 	return c
 }
@@ -81,6 +80,9 @@ func (c *connection) delivered() (delivery rawio.Delivery, known bool) {
 	if c.socket != nil {
 		_ = c.socket.Control(func(fd uintptr) { delivery, known = rawio.Delivered(fd) })
 	}
+	if c.stream != nil { // TCP slows one busy connection well, so its losses matter only once a queue has formed
+		delivery = rawio.Delivery{Held: delivery.Held && c.stream.Congested()}
+	}
 	return delivery, known
 }
 
@@ -88,10 +90,11 @@ func (c *connection) endRequest() { c.hasTurn.Store(false) }
 
 func (c *connection) Write(p []byte) (int, error) {
 	if c.eager {
-		if c.offered = p; c.socket != nil && len(c.backlog) == 0 {
-			_ = c.socket.Control(c.writeOnce) // any error comes again when the backlog is written
+		written := 0
+		if len(c.backlog) == 0 {
+			written = c.TryWrite(p)
 		}
-		c.backlog, c.offered = append(c.backlog, c.offered...), nil
+		c.backlog = append(c.backlog, p[written:]...)
 		return len(p), nil
 	}
 	if err := c.writeBacklog(); err != nil {

@@ -4,19 +4,25 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/http/chunk"
 	"fernhollow.example/baton/internal/http/lastchunk"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/model"
 )
 
 // keepAliveGap is the longest that a resumable stream stays silent.
 const keepAliveGap = time.Second
+
+// timerGrain is how far apart the streams' timers fire. Each that fires alone wakes the process, which costs more than a token.
+const timerGrain = 100 * time.Millisecond
+
+// inStep shortens a wait of at least timerGrain, so that it ends together with others.
+func inStep(wait time.Duration) time.Duration { return wait - (clock.Now()+wait)%timerGrain }
 
 const dataField = "data: "
 
@@ -86,7 +92,7 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, write
 		}
 		s.mu.Lock()
 		s.broken = s.broken || ctx.Err() != nil || s.conn.writeBacklog() != nil
-		if called || s.silence() >= keepAliveGap {
+		if called || s.silence() >= keepAliveGap-timerGrain {
 			s.sendNews()
 		}
 	}
@@ -191,13 +197,13 @@ func (s *eventStream) silence() time.Duration { return time.Since(s.began) - s.s
 
 // keepAlive sends a comment if one is due, and returns the time until the next could be.
 func (s *eventStream) keepAlive() time.Duration {
-	if silent := s.silence(); silent < keepAliveGap {
-		return keepAliveGap - silent
+	if silent := s.silence(); silent < keepAliveGap-timerGrain {
+		return inStep(keepAliveGap - silent)
 	}
 	// With a blank line after it, the Python SDK would take it for an event with the last id and no data.
 	s.buffer = append(s.buffer, ": keep-alive\n"...)
 	s.send()
-	return keepAliveGap
+	return inStep(keepAliveGap)
 }
 
 // keepAliveDuring sends comments while the request's goroutine waits for its parser.
@@ -254,13 +260,10 @@ func (s *eventStream) open() {
 	s.buffer = s.buffer[:0]
 }
 
-// send writes the buffer as a chunk of the body, which over HTTP/1.1 is always chunked. Going round
-// net/http spares each token two more buffers, which are cold when there are many streams.
+// send writes the buffer as a chunk of the body, which over HTTP/1.1 is always chunked.
 func (s *eventStream) send() {
-	if size := len(s.buffer); size > 0 && !s.broken {
-		var room [18]byte
-		head := append(strconv.AppendInt(room[:0], int64(size), 16), "\r\n"...)
-		s.buffer = append(slices.Insert(s.buffer, 0, head...), "\r\n"...)
+	if len(s.buffer) > 0 && !s.broken {
+		s.buffer = chunk.Wrap(s.buffer)
 		_, err := s.conn.Write(s.buffer)
 		s.broken = err != nil
 	}

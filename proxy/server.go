@@ -75,7 +75,9 @@ type Server struct {
 // NewServer returns a server that is not yet listening.
 func NewServer(config Config) (*Server, error) {
 	logger := cmp.Or(config.Logger, slog.Default())
-	gateways, err := resume.NewPool(resume.Config{URLs: config.URLs, Patience: config.Patience, Shares: config.Shares, Logger: logger})
+	gateways, err := resume.NewPool(resume.Config{
+		URLs: config.URLs, ShareConnections: true, Patience: config.Patience, Shares: config.Shares, Logger: logger,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -254,7 +256,7 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, body []byte) erro
 	}
 	defer events.Close()
 	if c.stream {
-		sendStream(r.Context(), w, c, events)
+		sendStream(w, r, c, events)
 		return nil
 	}
 	return sendWhole(w, c, events)

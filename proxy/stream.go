@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"fernhollow.example/baton/internal/http/connlimit"
 	"fernhollow.example/baton/internal/http/lastchunk"
 	"fernhollow.example/baton/internal/http/resume"
 )
@@ -31,20 +32,25 @@ type eventWriter struct {
 
 	mu      sync.Mutex // held by whoever is writing
 	w       http.ResponseWriter
+	conn    *connlimit.Conn
 	control *http.ResponseController
 	sentAt  time.Time
 	armed   time.Time // when the write deadline was last moved
 }
 
 // sendStream accepts the request, and sends its events and its ending. A failed write cancels ctx.
-func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, events *resume.Stream) {
+func sendStream(w http.ResponseWriter, r *http.Request, c *completion, events *resume.Stream) {
+	ctx := r.Context()
 	maps.Copy(w.Header(), endToEnd(events.Header()))
 	if !c.resumable {
 		w.Header().Del(resume.StartHeader)
 	}
-	e := &eventWriter{completion: c, w: w, control: http.NewResponseController(w)}
+	e := &eventWriter{completion: c, w: w, conn: connlimit.Of(r), control: http.NewResponseController(w)}
 	e.send(nil)
 	events.BeforeWait = e.flush
+	if c.response == nil { // a response's events take so long to make that other streams must not wait for them
+		events.Shortcut = (*shortcut)(e)
+	}
 	if c.resumable {
 		defer e.keepAlive(ctx)()
 	}
@@ -117,12 +123,17 @@ func (e *eventWriter) send(lines []byte) {
 func (e *eventWriter) write(lines []byte) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	e.beforeWrite()
+	_, _ = e.w.Write(lines)
+}
+
+// beforeWrite moves the deadline at most once a second.
+func (e *eventWriter) beforeWrite() {
 	e.sentAt = time.Now()
 	if e.sentAt.Sub(e.armed) > time.Second {
 		e.armed = e.sentAt
 		_ = e.control.SetWriteDeadline(e.armed.Add(stallLimit))
 	}
-	_, _ = e.w.Write(lines)
 }
 
 // keepAlive fills silences with comments until stop returns. The gateway's own would not do: they

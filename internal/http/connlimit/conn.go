@@ -8,6 +8,9 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"fernhollow.example/baton/internal/http/mux"
+	"fernhollow.example/baton/internal/sys/rawio"
 )
 
 // sendBufferBytes keeps the kernel from growing megabytes of buffer for each slow reader.
@@ -70,6 +73,14 @@ func (c *Conn) Read(p []byte) (int, error) {
 func (c *Conn) Write(p []byte) (int, error) {
 	c.answered.Store(true)
 	return c.Conn.Write(p)
+}
+
+// TryWrite writes what it can without waiting, which may be nothing. A later Write reports any error.
+func (c *Conn) TryWrite(p []byte) (written int) {
+	if stream, ok := c.Conn.(*mux.Stream); ok {
+		return stream.TryWrite(p)
+	}
+	return rawio.TryWrite(c.socket, p)
 }
 
 // Pin keeps the connection from being evicted until Unpin.
@@ -137,10 +148,8 @@ func (c *Conn) CloseWrite() error {
 // has served them to be closed when idle, and dial again, but they take any other loss for a failure.
 func (c *Conn) dismiss() {
 	if !c.answered.Load() {
-		c.control(func(fd int) {
-			_, _ = syscall.Write(fd, refusal) // The socket never blocks.
-			_ = syscall.Shutdown(fd, syscall.SHUT_WR)
-		})
+		c.TryWrite(refusal)
+		c.control(func(fd int) { _ = syscall.Shutdown(fd, syscall.SHUT_WR) })
 	}
 }
 

@@ -1,6 +1,7 @@
 package resume
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -41,8 +42,21 @@ func parseTarget(address string) (target, error) {
 // isName reports whether we would look the host up ourselves, which an HTTP proxy does for us.
 func (t target) isName() bool {
 	_, err := netip.ParseAddr(t.url.Hostname())
+	return err != nil && !t.isProxied()
+}
+
+func (t target) isProxied() bool {
 	via, _ := http.ProxyFromEnvironment(&http.Request{URL: t.url})
-	return err != nil && via == nil
+	return via != nil
+}
+
+// directAddress returns where plain HTTP to the target is dialled, as for [target.newClient].
+// It is the zero value if that is not known, or if TLS or an HTTP proxy lies between.
+func (t target) directAddress(ip string) (address netip.AddrPort) {
+	if t.url.Scheme == "http" && !t.isProxied() {
+		address, _ = netip.ParseAddrPort(net.JoinHostPort(cmp.Or(ip, t.url.Hostname()), cmp.Or(t.url.Port(), "80")))
+	}
+	return address
 }
 
 // newClient returns a client that reaches the target at ip, or wherever its URL says if ip is "".

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"fernhollow.example/baton/internal/http/mux"
 )
 
 // connection is one request to one gateway, which the watch may hang up on.
@@ -20,6 +22,7 @@ type connection struct {
 	ctx      context.Context
 	hangUp   context.CancelCauseFunc
 	reply    *http.Response
+	shared   *mux.Stream // nil if it has a socket of its own
 
 	// waits is odd from when we wait for the gateway until it says something. A caller that stops reading so sees no silence.
 	waits    atomic.Uint64
@@ -48,7 +51,8 @@ func (c *connection) send(r *Request) error {
 		request.Header = r.Header.Clone() // a client with cookies adds to it
 	}
 	c.waits.Add(1)
-	c.reply, err = c.gateway.client.Do(request) //nolint:bodyclose // close does
+	c.shared = c.gateway.carrier.open(request)
+	c.reply, err = c.gateway.carrier.do(request, c.shared) //nolint:bodyclose // close does
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
@@ -94,6 +98,9 @@ func (c *connection) countSilence() {
 func (c *connection) close() (quiet time.Duration) {
 	if c.reply != nil {
 		_ = c.reply.Body.Close()
+	}
+	if c.shared != nil { // the request may have failed before net/http took it
+		_ = c.shared.Close()
 	}
 	c.hangUp(nil)
 	c.watch.mu.Lock()

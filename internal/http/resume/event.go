@@ -27,6 +27,7 @@ type Event struct {
 // eventReader splits a body into events.
 type eventReader struct {
 	lines  *bufio.Scanner
+	inLine bool // part of a line has been read
 	cursor []byte
 	prompt *packedPrompt
 }
@@ -34,14 +35,18 @@ type eventReader struct {
 func newEventReader(body io.Reader, prompt *packedPrompt) *eventReader {
 	r := &eventReader{lines: bufio.NewScanner(body), prompt: prompt}
 	r.lines.Buffer(nil, maxLineBytes)
-	r.lines.Split(wholeLines)
+	r.lines.Split(r.wholeLines)
 	return r
 }
 
 // wholeLines is [bufio.ScanLines], except that it drops a line that a cut left unfinished.
-func wholeLines(data []byte, _ bool) (advance int, line []byte, err error) {
-	return bufio.ScanLines(data, false)
+func (r *eventReader) wholeLines(data []byte, _ bool) (advance int, line []byte, err error) {
+	advance, line, err = bufio.ScanLines(data, false)
+	r.inLine = advance < len(data)
+	return advance, line, err
 }
+
+func (r *eventReader) isBetweenEvents() bool { return !r.inLine && len(r.cursor) == 0 }
 
 // next returns an event that is valid until the next call.
 func (r *eventReader) next() (Event, error) {

@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"fernhollow.example/baton/internal/http/mux"
 )
 
 const (
@@ -51,11 +53,11 @@ type beat struct {
 // gateway is one address of a target.
 type gateway struct {
 	target
-	ip     string // "" if the URL says where to dial
-	seed   uint64 // see [home]
-	client *http.Client
-	stop   context.CancelFunc
-	asking atomic.Int32 // our requests that it has yet to answer
+	ip      string // "" if the URL says where to dial
+	seed    uint64 // see [home]
+	carrier *carrier
+	stop    context.CancelFunc
+	asking  atomic.Int32 // our requests that it has yet to answer
 
 	// The rest is guarded by the watch's lock.
 	state          state
@@ -98,14 +100,17 @@ func (w *watch) add(t target, ip string) {
 	ctx, stop := context.WithCancel(w.ctx)
 	g := &gateway{target: t, ip: ip, seed: seedOf(t, ip), stop: stop, hangUpPulse: func(error) {}}
 	g.counts, g.connections = &Counts{}, map[*connection]struct{}{}
-	g.client = cmp.Or(w.config.HTTPClient, t.newClient(ip))
+	g.carrier = &carrier{base: t.base, sockets: cmp.Or(w.config.HTTPClient, t.newClient(ip))}
+	if w.config.ShareConnections {
+		g.carrier.address = t.directAddress(ip)
+	}
 	w.gateways = append(w.gateways, g)
 	go w.listen(ctx, g)
 }
 
 // listen follows a gateway's pulse until ctx ends.
 func (w *watch) listen(ctx context.Context, g *gateway) {
-	defer g.client.CloseIdleConnections()
+	defer g.carrier.sockets.CloseIdleConnections()
 	for ctx.Err() == nil {
 		status, err := w.readPulse(ctx, g)
 		switch {
@@ -134,11 +139,13 @@ func (w *watch) readPulse(ctx context.Context, g *gateway) (status int, err erro
 	if err != nil {
 		return 0, err
 	}
-	reply, err := g.client.Do(request)
+	reply, err := g.carrier.sockets.Do(request)
 	if err != nil {
 		return 0, err
 	}
 	defer reply.Body.Close()
+	g.carrier.noteOffer(reply.Header.Get(mux.AddressHeader))
+	defer g.carrier.noteOffer("")
 	w.mu.Lock()
 	g.process, g.protocol = reply.Header.Get(processHeader), reply.Header.Get(protocolHeader)
 	w.mu.Unlock()

@@ -26,6 +26,8 @@ type Config struct {
 	URLs []string
 	// HTTPClient, if given, makes every connection, and so a name counts as one gateway.
 	HTTPClient *http.Client
+	// ShareConnections sends many requests over each connection, to gateways that are reached directly.
+	ShareConnections bool
 	// Silence is how long one stream may say nothing. A request gets twice this to be answered,
 	// and a whole gateway a seventh. The default is 2.5 s.
 	Silence time.Duration

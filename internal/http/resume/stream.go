@@ -49,6 +49,8 @@ type Generation struct {
 type Stream struct {
 	// BeforeWait, if set, is called whenever Next is about to wait.
 	BeforeWait func()
+	// Shortcut, if set, is used on shared connections.
+	Shortcut Shortcut
 
 	pool       *Pool
 	watch      *watch
@@ -153,9 +155,7 @@ func (s *Stream) takeChunk(event Event) (hasToken bool) {
 	failure, failed := errors.AsType[*FailedError](err)
 	switch {
 	case hasToken:
-		s.generation.Seen = append(s.generation.Seen, token)
-		s.cursor = append(s.cursor[:0], event.Cursor...)
-		s.lostFor, s.pause, s.cuts = 0, 0, 0
+		s.noteToken(token, event.Cursor)
 	case failed && failure.Code == codeGatewayStopped:
 		s.resume(err)
 	case failed:
@@ -169,6 +169,12 @@ func (s *Stream) takeChunk(event Event) (hasToken bool) {
 		s.held = append(s.held, Event{Data: bytes.Clone(event.Data)})
 	}
 	return hasToken
+}
+
+func (s *Stream) noteToken(token model.Token, cursor []byte) {
+	s.generation.Seen = append(s.generation.Seen, token)
+	s.cursor = append(s.cursor[:0], cursor...)
+	s.lostFor, s.pause, s.cuts = 0, 0, 0
 }
 
 func (s *Stream) end(err error) {
@@ -206,6 +212,9 @@ func (s *Stream) connect(lost *connection) error {
 	}
 	s.conn, s.url, s.events = conn, conn.gateway.base, newEventReader((*waiter)(s), &s.prompt)
 	s.counts = conn.counts
+	if conn.shared != nil {
+		conn.shared.Intercept(s.intercept)
+	}
 	s.connectedAt, _ = s.watch.now()
 	return nil
 }

@@ -87,7 +87,8 @@ func (w *watch) look() {
 		}
 		for c := range g.connections {
 			c.countSilence()
-			if cause := w.verdict(c); cause != nil {
+			if cause := w.verdict(c); cause != nil && c.ctx.Err() == nil {
+				g.carrier.retire()
 				c.hangUp(cause)
 			}
 		}

@@ -1,0 +1,86 @@
+package openai
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"fernhollow.example/baton/internal/http/mux"
+)
+
+// This file lets a proxy send its requests over a few shared connections. Each stream of one is served,
+// limited and counted as a connection of its own.
+
+var errNoSharing = overloaded("the gateway has no room for another shared connection")
+
+type sharing struct {
+	streams     *mux.Listener
+	open, limit atomic.Int64
+
+	// In a shutdown, the sessions are first retired, and at its deadline cut.
+	retired, cut      context.Context
+	retireAll, cutAll context.CancelFunc
+}
+
+func newSharing() *sharing {
+	s := &sharing{streams: mux.NewListener()}
+	s.retired, s.retireAll = context.WithCancel(context.Background())
+	s.cut, s.cutAll = context.WithCancel(context.Background())
+	return s
+}
+
+// offerSharing names the address at which a request came, if that is this gateway's alone.
+func offerSharing(w http.ResponseWriter, r *http.Request, ownURL string) {
+	at, err := netip.ParseAddrPort(connectionOf(r.Context()).LocalAddr().String())
+	if err == nil && isOwnAddress(at.Addr(), r.Host, ownURL) {
+		w.Header().Set(mux.AddressHeader, at.String())
+	}
+}
+
+// isOwnAddress is false behind a load balancer that passes packets on unchanged, where all gateways answer at one address.
+func isOwnAddress(at netip.Addr, host, ownURL string) bool {
+	own, err := url.Parse(ownURL)
+	if err != nil {
+		return false
+	}
+	return at.IsLoopback() || own.Hostname() == at.String() || own.Host == host
+}
+
+// serve makes a request's connection a shared one, and returns when that ends.
+func (s *sharing) serve(w http.ResponseWriter, r *http.Request) error {
+	conn := connectionOf(r.Context())
+	socket, isTCP := conn.Conn.Conn.(*net.TCPConn)
+	if r.Header.Get("Upgrade") != mux.Protocol || !isTCP {
+		return unknownPath(r.URL.Path)
+	}
+	defer s.open.Add(-1)
+	if s.open.Add(1) > s.limit.Load() {
+		return errNoSharing
+	}
+	conn.Pin()
+	if _, _, err := http.NewResponseController(w).Hijack(); err != nil {
+		return err
+	}
+	defer conn.Close()
+	_, _ = io.WriteString(socket, mux.Agreement) // a failure ends the session
+	session := s.streams.Serve(socket)
+	defer context.AfterFunc(s.retired, session.Retire)()
+	defer context.AfterFunc(s.cut, session.Close)()
+	<-session.Done()
+	return nil
+}
+
+// shutdown waits until the proxies have all that was written, or ctx ends.
+func (s *sharing) shutdown(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, stallLimit)
+	defer cancel()
+	defer s.cutAll()
+	for s.retireAll(); s.open.Load() > 0 && ctx.Err() == nil; {
+		time.Sleep(shutdownPoll)
+	}
+}
