@@ -29,11 +29,12 @@ type connections struct {
 	stall   atomic.Int64 // a time.Duration
 	replies replies
 
-	// The parts of the limit. What they leave, 3/32, is for connections that have yet to ask.
+	// The parts of the limit. What they leave, 5/64, is for connections that have yet to ask.
 	// Resumes have as much as new requests, so that all the streams of a lost gateway fit in a full one.
 	requests resource
 	pulses   listeners
 	probes   *pool
+	sharing  *sharing
 }
 
 func newConnections(logger *slog.Logger) *connections {
@@ -42,6 +43,7 @@ func newConnections(logger *slog.Logger) *connections {
 		replies:  replies{conns: map[*connection]struct{}{}},
 		requests: resource{newPool(0), newPool(0)},
 		probes:   newPool(0),
+		sharing:  newSharing(),
 	}
 	c.setLimit(connectionLimit(connlimit.Descriptors(), 0))
 	c.stall.Store(int64(stallLimit))
@@ -62,6 +64,7 @@ func (c *connections) setLimit(limit int) {
 	c.requests.reserve.Resize(part(13))
 	c.pulses.setLimit(min(int(part(2)), maxPulses))
 	c.probes.Resize(part(1))
+	c.sharing.limit.Store(part(1) / 2)
 }
 
 // limit returns a listener whose requests take turns, unless turns is nil.

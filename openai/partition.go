@@ -12,11 +12,8 @@ import (
 //
 // At other times the resume takes the work over, and a stream may outlast any trouble of its client's.
 
-const (
-	// clientPatience outlasts keepAliveGap and one lost packet.
-	clientPatience = 1500 * time.Millisecond
-	clientCheckGap = 100 * time.Millisecond
-)
+// clientPatience outlasts keepAliveGap and one lost packet.
+const clientPatience = 1500 * time.Millisecond
 
 // closeIfStranded watches a resumable stream's client until stop is called. The stream's own goroutine
 // cannot, since it may be stuck in a write to that client.
@@ -29,10 +26,10 @@ func (c *connection) closeIfStranded(mayBeSplit func() bool) (stop func()) {
 		case silence > clientPatience && mayBeSplit():
 			_ = c.Conn.Conn.Close() // which also ends the request's context
 		default:
-			time.AfterFunc(max(clientPatience-silence, clientCheckGap), look)
+			time.AfterFunc(inStep(max(clientPatience-silence, timerGrain)), look)
 		}
 	}
-	time.AfterFunc(clientPatience, look)
+	time.AfterFunc(inStep(clientPatience), look)
 	return func() { stopped.Store(true) }
 }
 

@@ -23,6 +23,7 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/http/connlimit"
+	"fernhollow.example/baton/internal/http/mux"
 	"fernhollow.example/baton/internal/http/requestid"
 	"fernhollow.example/baton/internal/http/responses"
 	"fernhollow.example/baton/model"
@@ -140,6 +141,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 	go s.followStages(serving)
 	s.gateway.AcceptRelays(func() (net.Conn, error) { return s.tunnels.dial(listener.Addr()) })
+	go func() { _ = s.http.Serve(s.connections.limit(s.connections.sharing.streams, turns)) }() // until Shutdown
 	if err := s.http.Serve(s.connections.limit(listener, turns)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
@@ -238,6 +240,8 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
 		return inResponseTerms(s.complete(w, r, account, true))
 	case account.revoked:
 		return errUnknownKey
+	case path == mux.Path:
+		return s.connections.sharing.serve(w, r)
 	case path == "/v1/models" || strings.HasPrefix(path, "/v1/models/"):
 		return s.models(w, r)
 	}
@@ -255,6 +259,7 @@ func (s *Server) reportUnknownKey(r *http.Request) {
 func (s *Server) pulse(w http.ResponseWriter, r *http.Request) error {
 	conn := connectionOf(r.Context())
 	defer s.connections.pulses.remove(conn)
+	offerSharing(w, r, s.gateway.URL())
 	return s.pulses.serve(w, r, func() { s.connections.pulses.add(conn) })
 }
 

@@ -47,7 +47,7 @@ func (r *replies) noteSlowReaders() int {
 	conns := slices.Collect(maps.Keys(r.conns))
 	r.mu.Unlock()
 	for _, c := range conns {
-		if c.socket != nil {
+		if c.socket != nil && c.stream == nil {
 			_ = c.socket.Control(func(fd uintptr) { c.behind.CompareAndSwap(false, rawio.Unsent(fd) > 0) })
 		}
 	}
@@ -74,6 +74,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	if err != nil {
 		_ = s.http.Close()
 	}
+	s.connections.sharing.shutdown(ctx)
 	for _, conn := range s.connections.Conns() {
 		_ = conn.Close()
 	}
