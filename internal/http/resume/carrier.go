@@ -2,6 +2,7 @@ package resume
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
@@ -21,6 +22,7 @@ type carrier struct {
 	base    string
 	address netip.AddrPort // the gateway's, if we dial it ourselves and may share
 	sockets *http.Client
+	logger  *slog.Logger
 
 	mu            sync.Mutex
 	offered       bool
@@ -114,9 +116,11 @@ func (c *carrier) dial(ctx context.Context, authorization string) (session *mux.
 		return nil, 0
 	}
 	if status, err = mux.Upgrade(ctx, conn, c.base, authorization); err != nil || status != http.StatusSwitchingProtocols {
+		c.logger.Debug("a gateway did not share a connection", "address", c.address, "status", status, "error", err)
 		_ = conn.Close()
 		return nil, status
 	}
+	c.logger.Debug("opened a shared connection", "address", c.address)
 	return mux.Client(conn), status
 }
 

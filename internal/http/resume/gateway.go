@@ -100,7 +100,7 @@ func (w *watch) add(t target, ip string) {
 	ctx, stop := context.WithCancel(w.ctx)
 	g := &gateway{target: t, ip: ip, seed: seedOf(t, ip), stop: stop, hangUpPulse: func(error) {}}
 	g.counts, g.connections = &Counts{}, map[*connection]struct{}{}
-	g.carrier = &carrier{base: t.base, sockets: cmp.Or(w.config.HTTPClient, t.newClient(ip))}
+	g.carrier = &carrier{base: t.base, sockets: cmp.Or(w.config.HTTPClient, t.newClient(ip)), logger: w.config.Logger}
 	if w.config.ShareConnections {
 		g.carrier.address = t.directAddress(ip)
 	}
