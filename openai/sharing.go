@@ -11,12 +11,20 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/http/mux"
+	"fernhollow.example/baton/internal/sys/rawio"
 )
 
 // This file lets a proxy send its requests over a few shared connections. Each stream of one is served,
 // limited and counted as a connection of its own.
 
-var errNoSharing = overloaded("the gateway has no room for another shared connection")
+// maxSharedTrip allows for the zones of a region. On a longer path, a few losses would slow one connection
+// to less than its streams need.
+const maxSharedTrip = 5 * time.Millisecond
+
+var (
+	errNoSharing = overloaded("the gateway has no room for another shared connection")
+	errTooFar    = newError(http.StatusConflict, "too_far", "a connection is shared only if its round trip is under %v", maxSharedTrip)
+)
 
 type sharing struct {
 	streams     *mux.Listener
@@ -57,6 +65,10 @@ func (s *sharing) serve(w http.ResponseWriter, r *http.Request) error {
 	socket, isTCP := conn.Conn.Conn.(*net.TCPConn)
 	if r.Header.Get("Upgrade") != mux.Protocol || !isTCP {
 		return unknownPath(r.URL.Path)
+	}
+	var trip time.Duration
+	if _ = conn.socket.Control(func(fd uintptr) { trip = rawio.RoundTrip(fd) }); trip > maxSharedTrip {
+		return errTooFar
 	}
 	defer s.open.Add(-1)
 	if s.open.Add(1) > s.limit.Load() {

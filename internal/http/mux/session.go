@@ -21,6 +21,8 @@ const (
 	maxIntercepted = 64 << 10
 	// maxUnsent is what the socket holds beyond the bytes that are on their way. A hang-up waits behind them.
 	maxUnsent = 128 << 10
+	// minRetransmit replaces TCP's 200 ms, since every stream waits for a lost packet.
+	minRetransmit = 60 * time.Millisecond
 )
 
 var errProtocol = errors.New("the peer broke the rules of a shared connection")
@@ -55,6 +57,7 @@ func start(conn *net.TCPConn, listener *Listener) *Session {
 	_ = s.socket.Control(func(fd uintptr) {
 		rawio.LimitUnsent(fd, maxUnsent)
 		rawio.RetransmitEvenly(fd)
+		rawio.SetMinRetransmit(fd, minRetransmit)
 	})
 	go func() {
 		defer close(s.done)

@@ -116,3 +116,8 @@ func LimitUnsent(fd uintptr, bytes int) {
 	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0) // Linux before 5.14 keeps the size
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes)
 }
+
+// RoundTrip is a TCP socket's quickest. It is 0 for other sockets.
+func RoundTrip(fd uintptr) time.Duration {
+	return time.Duration(tcpInfo(fd).Min_rtt) * time.Microsecond
+}

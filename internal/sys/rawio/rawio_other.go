@@ -48,3 +48,6 @@ func Unanswered(uintptr) time.Duration { return 0 }
 
 // LimitUnsent works only on Linux.
 func LimitUnsent(uintptr, int) {}
+
+// RoundTrip is known only on Linux.
+func RoundTrip(uintptr) time.Duration { return 0 }
