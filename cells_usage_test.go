@@ -67,7 +67,7 @@ func TestRelayedRequestIsBilledOnce(t *testing.T) {
 				t.Fatalf("got %+v", report)
 			}
 			got := report.Rows[0]
-			want := usage.Row{Day: got.Day, Key: "anonymous", Requests: 1, Completed: 1, PromptTokens: 330, CachedTokens: 256, OutputTokens: 300}
+			want := usage.Row{Day: got.Day, Key: "anonymous", Tier: "standard", Requests: 1, Completed: 1, PromptTokens: 330, CachedTokens: 256, OutputTokens: 300}
 			if got != want {
 				t.Errorf("got %+v, want %+v", got, want)
 			}

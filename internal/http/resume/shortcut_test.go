@@ -25,8 +25,12 @@ func (p *pieces) Read(into []byte) (int, error) {
 	for len(p.left) > 0 {
 		piece := p.left[0]
 		p.left = p.left[1:]
+		p.stream.conn.countSilence()
 		if n := copy(into, p.stream.intercept(piece)); n > 0 {
 			return n, nil
+		}
+		if p.stream.conn.countSilence(); len(piece) > 0 && p.stream.conn.quiet > 0 {
+			p.got = append(p.got, "a token that the watch took for silence")
 		}
 	}
 	return 0, io.EOF
@@ -44,8 +48,9 @@ func TestTheShortcutKeepsEventsInOrderHoweverTheyAreSplit(t *testing.T) {
 	var wire []byte
 	var ends []int
 	for _, events := range []string{
-		"data: {}\n\n", token(1), token(2) + token(3), ": keep-alive\n", token(4) + "id: c5\n", "data: " + data(5) + "\n\n: ", token(99)[:8] + token(6),
-		token(7) + "data: {}\n\ndata: [DONE]\n\n",
+		"data: {}\n\n", token(1), token(2) + token(3), ": keep-alive\n", token(4) + "id: c5\n", "data: " + data(5) + "\n\n",
+		`data: {"a":"`, `id: "}` + "\ndata: " + data(6) + "\n\n", "id: stale\n", token(7), "data: " + data(8) + "\n\n",
+		token(9) + "data: {}\n\ndata: [DONE]\n\n",
 	} {
 		wire = append(wire, chunk.Wrap([]byte(events))...)
 		ends = append(ends, len(wire))
@@ -54,7 +59,7 @@ func TestTheShortcutKeepsEventsInOrderHoweverTheyAreSplit(t *testing.T) {
 	for id := 1; id <= 7; id++ {
 		want = append(want, fmt.Sprintf("c%d %s", id, data(id)))
 	}
-	want = append(want, " {}")
+	want = slices.Concat(want[:6], []string{` {"a":"id: "}`, " " + data(6), want[7], " " + data(8), "c9 " + data(9), " {}"})
 	for cut := range wire {
 		w := &watch{}
 		s := &Stream{pool: &Pool{users: 2}, watch: w, counts: &Counts{}}
@@ -72,7 +77,7 @@ func TestTheShortcutKeepsEventsInOrderHoweverTheyAreSplit(t *testing.T) {
 		if !errors.Is(err, io.EOF) || !slices.Equal(p.got, want) || p.taken < 2 {
 			t.Fatalf("cut at %d: got %q, %d of them by the shortcut, and %v", cut, p.got, p.taken, err)
 		}
-		if !slices.Equal(s.Seen(), []model.Token{1, 2, 3, 4, 5, 6, 7}) || string(s.cursor) != "c7" {
+		if !slices.Equal(s.Seen(), []model.Token{1, 2, 3, 4, 5, 6, 7, 8, 9}) || string(s.cursor) != "c9" {
 			t.Fatalf("cut at %d: a resume would have %v and %s", cut, s.Seen(), s.cursor)
 		}
 	}
