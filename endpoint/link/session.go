@@ -158,6 +158,9 @@ func (s *Session) HungUp() bool { return s.brokenAt >= s.heardAt }
 // Connecting reports whether the first connection is yet to be made, or another is likely to be.
 func (s *Session) Connecting() bool { return !s.everUp || !s.up && s.failures <= hopefulDials }
 
+// Unreachable reports whether so many dials in a row have failed that nobody seems to listen.
+func (s *Session) Unreachable() bool { return !s.Connected() && s.hopeless() }
+
 // Settled reports whether the peer has everything that was sent.
 func (s *Session) Settled() bool { return s.up && s.out.bytes == 0 }
 
