@@ -102,7 +102,7 @@ func (r *Relay) watchBacks(passed time.Duration, now clock.Time) {
 		b.quiet += passed
 		switch {
 		case len(b.owed) > 0 && !b.silent:
-			if b.late += passed; b.late > b.patience() || !b.link.Connected() && !b.link.Connecting() {
+			if b.late += passed; b.late > b.patience() || b.link.Unreachable() {
 				r.loseBack(b, now)
 			}
 		case len(b.owed) > 0:

@@ -37,6 +37,9 @@ var cellsMutants = []policyMutant{
 	{"no wait for a slow cell", "TestSlowCellDoesNotDelayTheOthersRequests", []patch{
 		{"gateway/relay/backs.go", "b.delay <= bidTime && ", ""},
 	}},
+	{"no wait for a killed gateway", "TestAResumeDoesNotWaitForGatewaysThatRefuseItsDials", []patch{
+		{"gateway/relay/backs.go", " || b.link.Unreachable()", ""},
+	}},
 	{"results wait for a frozen front", "TestRelayedStreamGoesOnAfterItsFrontsPause", []patch{
 		{"stage/holder/remnants.go", "if m.HeldUp {", "if false {"},
 	}},
