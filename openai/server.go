@@ -206,7 +206,7 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	answer := explain(err)
-	if inAPI(r.URL.Path) && r.Context().Err() == nil {
+	if inAPI(r.URL.Path) && !isProxysOwn(r) && r.Context().Err() == nil {
 		s.errors.Add(answer.status)
 	}
 	if answer.status == http.StatusTooManyRequests && r.Method == http.MethodPost {

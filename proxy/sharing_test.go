@@ -198,3 +198,15 @@ func TestAStrangerGetsNoSharedSocketAndSpoilsNone(t *testing.T) {
 	wantError(t, post(t, proxy, body), http.StatusUnauthorized, "invalid_api_key")
 	d.wantSockets(t, 4)
 }
+
+func TestTheProxysOwnQuestionsAreNoClientsErrors(t *testing.T) {
+	const key = "a-key-that-is-long-enough"
+	d := newDirect(t, 0, key)
+	proxy := proxyTo(t, d.url)
+	for _, secret := range []string{key, "wrong"} { // for another machine's name, it first asks whether keys are needed
+		do(t, http.MethodGet, proxy+modelsPath, "", "Host", "proxy.example", "Authorization", "Bearer "+secret)
+	}
+	if got := d.server.Stats().Errors[http.StatusUnauthorized]; got != 1 {
+		t.Errorf("the gateway counts %d, and one client had a wrong key", got)
+	}
+}
