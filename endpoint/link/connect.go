@@ -240,7 +240,7 @@ func (s *Session) establish(g *greeting, now clock.Time) {
 		s.provenUntil = 0 // a proof is for one name
 	}
 	s.peer, s.up, s.everUp, s.connAt, s.heardAt = g.from, true, true, now, now
-	s.juror, s.nonce, s.nonceAt, s.regreeting, s.askStands = g.juror, g.sentAt, now, false, false
+	s.juror, s.nonce, s.nonceAt, s.askStands = g.juror, g.sentAt, now, false
 	if s.out.ack(g.received) {
 		s.waitingAt, s.ackedAt = now, now
 	}

@@ -23,7 +23,7 @@ const Protocol = 5
 //	bye             <----->     ack
 const (
 	frameHello   = 1  // greeting, kept the same in every version as far as its protocol field
-	frameWelcome = 2  // greeting
+	frameWelcome = 2  // greeting; either side repeats it when it gets a new name
 	frameRefusal = 3  // one byte of Reason, then text; the same in every version
 	frameData    = 4  // header, then messages, each a 4-byte length and that many bytes; with none, a probe
 	frameAck     = 5  // header

@@ -18,6 +18,8 @@ func (t *Table) Received(conn ConnID, frame []byte, now clock.Time) {
 		t.greet(conn, frame, now)
 	case !s.up:
 		s.takeAnswer(frame, now)
+	case len(frame) > 0 && frame[0] == frameWelcome:
+		s.takeNewName(frame, now)
 	case len(frame) > 0 && frame[0] == frameCheck:
 		s.takeCheck(frame, now)
 	case len(frame) > 0 && frame[0] == frameFinding:

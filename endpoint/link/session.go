@@ -20,35 +20,34 @@ type Session struct {
 	peer   Peer // who the other side last said that it is
 	juror  directory.Juror
 
-	conn       ConnID // 0 if there is none
-	rival      ConnID // see TryNewConnection
-	greetedOn  ConnID // the last to carry our hello
-	up         bool   // the greetings are done
-	regreeting bool   // we hung up to greet under a new name
-	everUp     bool
-	attempt    uint32
-	connAt     clock.Time // when conn was made, or lost
-	brokenAt   clock.Time // when the network last ended one
-	failures   int        // connections since a frame last arrived
-	hungUpAt   clock.Time // when conn was last given up for a stall, or 0
-	lastStall  time.Duration
-	vouch      bool
-	watch      ConnID
-	exitedAt   clock.Time // when the watch saw the peer end, or 0
-	users      int
-	patient    bool // see Persist
-	usedAt     clock.Time
-	closed     bool
-	removed    bool
-	dirty      bool
-	postponed  bool
-	out        outbox
-	burst      burst
-	flight     flight
-	sent       uint64 // the last frame put on conn
-	spokeAt    clock.Time
-	ackedAt    clock.Time
-	waitingAt  clock.Time // since when the outbox has had no acknowledgement
+	conn      ConnID // 0 if there is none
+	rival     ConnID // see TryNewConnection
+	greetedOn ConnID // the last to carry our hello
+	up        bool   // the greetings are done
+	everUp    bool
+	attempt   uint32
+	connAt    clock.Time // when conn was made, or lost
+	brokenAt  clock.Time // when the network last ended one
+	failures  int        // connections since a frame last arrived
+	hungUpAt  clock.Time // when conn was last given up for a stall, or 0
+	lastStall time.Duration
+	vouch     bool
+	watch     ConnID
+	exitedAt  clock.Time // when the watch saw the peer end, or 0
+	users     int
+	patient   bool // see Persist
+	usedAt    clock.Time
+	closed    bool
+	removed   bool
+	dirty     bool
+	postponed bool
+	out       outbox
+	burst     burst
+	flight    flight
+	sent      uint64 // the last frame put on conn
+	spokeAt   clock.Time
+	ackedAt   clock.Time
+	waitingAt clock.Time // since when the outbox has had no acknowledgement
 
 	received    uint64
 	unacked     int // bytes received since the last frame that we sent
@@ -149,8 +148,8 @@ func (s *Session) Greeted() bool { return s.everUp }
 // Ended reports whether either side has closed the session.
 func (s *Session) Ended() bool { return s.closed }
 
-// Connected reports whether the session has a connection, or lacks one only because of our new name.
-func (s *Session) Connected() bool { return s.up || s.regreeting }
+// Connected reports whether the session has a connection.
+func (s *Session) Connected() bool { return s.up }
 
 // HungUp reports whether the peer's connection has ended since it last spoke, as a frozen peer's does not.
 func (s *Session) HungUp() bool { return s.brokenAt >= s.heardAt }

@@ -95,10 +95,8 @@ func (t *Table) SetName(name Identity, leaseEnd, now clock.Time) {
 		t.awakeAt = now // nobody could be heard without a name
 	}
 	t.names, t.leaseEnd, t.renewedAt = append(t.names, name), leaseEnd, now
-	// Proofs are for the name in a connection's greeting, so every session greets again.
 	for _, s := range t.sessions {
-		s.failures, s.regreeting = 0, s.up
-		s.disconnect(now)
+		s.announceName(now)
 	}
 }
 
