@@ -222,6 +222,30 @@ func TestAResetDirectoryGivesNoNameAwayUntilTheFleetHasFoundIt(t *testing.T) {
 	}
 }
 
+func TestAHolderWhoseNameASecondClusterHasGoesOnAsAGuest(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	path := b.proxy(b.members[0].ClientAddress)
+	old := b.juror(etcd.Config{Endpoints: []string{path.address}}, "a", "")
+	b.awaitJuries(1)
+	mend := path.cut()
+	b.members.Kill()
+	b.wipe(b.members...)
+	b.must(b.members.Start())
+	twin := b.juror(etcd.Config{}, "a", "")
+	mend()
+	conformance.Eventually(t, "it has joined", func() bool { return old.Incarnation() == twin.Incarnation() })
+	b.must(old.Amend(t.Context(), func([]byte) []byte { return []byte("new") }))
+	if record, err := b.open(etcd.Config{}).Lookup(t.Context(), "a"); err != nil || record.Epoch != twin.Epoch() || len(record.Meta) > 0 {
+		t.Errorf("the twin's record is %+v: %v", record, err)
+	}
+	twin.Leave(t.Context())
+	b.awaitName(old, "a")
+	if old.machine.instances.Load() > 1 {
+		t.Error("it has dropped its work")
+	}
+}
+
 func TestJurorsFreeADeadHoldersName(t *testing.T) {
 	t.Parallel()
 	b := newBed(t, 1)

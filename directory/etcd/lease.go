@@ -38,8 +38,9 @@ type lease struct {
 	meta, nextMeta atomic.Pointer[[]byte]
 }
 
-// hold is a lease's last heartbeat that is known to have been written, with its record's epoch.
+// hold is a lease's last heartbeat that is known to have been written, with its record's name and epoch.
 type hold struct {
+	name      string
 	era       *era
 	beat      string
 	created   int64
@@ -51,7 +52,7 @@ type hold struct {
 func (d *Directory) startLease(ctx context.Context, era *era, record directory.Record, token string, sent clock.Time) *lease {
 	created := int64(record.Epoch.Number - era.Lift)
 	l := &lease{Tenure: tenure.New(d.lease, sent), dir: d, claimed: record, token: token, written: created}
-	l.hold.Store(&hold{era: era, beat: l.firstBeat(), created: created, epoch: record.Epoch, numbering: era.Numbering})
+	l.hold.Store(&hold{name: record.Name, era: era, beat: l.firstBeat(record.Name), created: created, epoch: record.Epoch, numbering: era.Numbering})
 	l.meta.Store(&record.Meta)
 	l.nextMeta.Store(&record.Meta)
 	for _, member := range d.pool.members {
@@ -68,7 +69,7 @@ func (d *Directory) startLease(ctx context.Context, era *era, record directory.R
 }
 
 // firstBeat is also the start of the keys of all later ones.
-func (l *lease) firstBeat() string { return l.dir.keys.beat(l.claimed.Name, l.token) }
+func (l *lease) firstBeat(name string) string { return l.dir.keys.beat(name, l.token) }
 
 func (l *lease) keepRenewing(ctx context.Context, sent clock.Time) {
 	defer func() {
@@ -177,8 +178,8 @@ func (l *lease) announceLease() {
 }
 
 func (l *lease) Record() directory.Record {
-	record := l.claimed
-	record.Epoch, record.Meta = l.hold.Load().epoch, *l.meta.Load()
+	record, h := l.claimed, l.hold.Load()
+	record.Name, record.Epoch, record.Meta = h.name, h.epoch, *l.meta.Load()
 	return record
 }
 
@@ -191,10 +192,9 @@ func (l *lease) SetMeta(ctx context.Context, meta []byte) error {
 		return fmt.Errorf("set meta: %w", err)
 	}
 	l.nextMeta.Store(&record.Meta)
-	key := l.dir.keys.name(record.Name)
 	for {
 		h := l.hold.Load()
-		value := encodeRecord(record, h.numbering, l.token, l.dir.lease)
+		key, value := l.dir.keys.name(h.name), encodeRecord(record, h.numbering, l.token, l.dir.lease)
 		// The second guard keeps a delayed try from undoing a later call.
 		update := txn.If(txn.CreatedAt(h.beat, h.created), txn.WrittenAt(key, l.written)).Then(txn.Put(key, value))
 		reply, err := l.dir.pool.txn(ctx, txn.Else(update, txn.Get(h.beat), txn.Get(key)))
@@ -241,10 +241,11 @@ func (l *lease) awaitReplacement(ctx context.Context, gone *hold) error {
 func (l *lease) Release(ctx context.Context) error {
 	l.End()
 	l.stop()
-	h, key := l.hold.Load(), l.dir.keys.name(l.claimed.Name)
+	h := l.hold.Load()
+	key := l.dir.keys.name(h.name)
 	// If the heartbeat has been marked, or was just being replaced, the record says whose the name is.
 	for guard := txn.CreatedAt(h.beat, h.created); ; {
-		reply, err := l.dir.pool.txn(ctx, txn.Else(txn.If(guard).Then(l.dir.free(l.firstBeat())...), txn.Get(key)))
+		reply, err := l.dir.pool.txn(ctx, txn.Else(txn.If(guard).Then(l.dir.free(l.firstBeat(h.name))...), txn.Get(key)))
 		if err != nil {
 			return fmt.Errorf("release %s: %w", l.claimed.Name, err)
 		}

@@ -19,14 +19,16 @@ import (
 type replacement struct {
 	*lease
 	old, next hold
+	key       uint64
 	value     []byte
 }
 
 // replace returns only once it knows the outcome, or ctx has ended, since no renewal may be sent until then.
 func (l *lease) replace(ctx context.Context, next jury.Jury, load int) error {
 	old := *l.hold.Load()
-	r := &replacement{lease: l, old: old, next: old, value: heartbeat{l.dir.lease, load, next.Jurors}.encode()}
-	r.next.beat, r.next.jurors, r.next.created = l.firstBeat()+"."+encodeID(next.Key), next.Jurors, 0
+	r := &replacement{lease: l, old: old, next: old, key: next.Key, value: heartbeat{l.dir.lease, load, next.Jurors}.encode()}
+	r.next.jurors, r.next.created = next.Jurors, 0
+	r.aimAt(old.name)
 	ctx = atPace(relay.AsCheck(ctx), l.pace())
 	for r.next.created == 0 {
 		switch err := r.step(ctx); {
@@ -42,10 +44,14 @@ func (l *lease) replace(ctx context.Context, next jury.Jury, load int) error {
 	return nil
 }
 
+func (r *replacement) aimAt(name string) {
+	r.next.name, r.next.beat = name, r.firstBeat(name)+"."+encodeID(r.key)
+}
+
 // step swaps the heartbeats. If the old one is gone, it acts on what the directory has in its place.
 func (r *replacement) step(ctx context.Context) error {
 	swap := txn.If(txn.CreatedAt(r.old.beat, r.old.created)).Then(txn.Delete(r.old.beat), txn.Put(r.next.beat, r.value))
-	reply, err := r.dir.pool.txn(ctx, txn.Else(swap, txn.Get(r.dir.keys.name(r.claimed.Name)), txn.GetAll(r.firstBeat())))
+	reply, err := r.dir.pool.txn(ctx, txn.Else(swap, txn.Get(r.dir.keys.name(r.next.name)), txn.GetAll(r.firstBeat(r.next.name))))
 	if err != nil {
 		return err
 	}
@@ -62,7 +68,21 @@ func (r *replacement) step(ctx context.Context) error {
 	case key == r.next.beat || key == r.next.beat+markedSuffix:
 		return r.adopt(ctx, record, beat)
 	}
-	return directory.ErrLost
+	return r.stepAside(record)
+}
+
+// stepAside turns to a guest's name if members that knew nothing of this holder have given its own to another.
+func (r *replacement) stepAside(record *mvccpb.KeyValue) error {
+	other, _, err := r.dir.keys.decodeRecord(record)
+	if err != nil {
+		return err
+	}
+	guest := jury.GuestName(r.old.name, other.Epoch.Incarnation, r.key)
+	if other.Epoch.Incarnation == r.old.epoch.Incarnation || guest == r.next.name {
+		return directory.ErrLost
+	}
+	r.aimAt(guest)
+	return nil
 }
 
 func (r *replacement) clearMark(ctx context.Context, record *mvccpb.KeyValue, marked string) error {
@@ -85,7 +105,7 @@ func (r *replacement) claimAgain(ctx context.Context) error {
 	if r.Remaining() == 0 {
 		return directory.ErrLost
 	}
-	record, key := r.claimed, r.dir.keys.name(r.claimed.Name)
+	record, key := r.claimed, r.dir.keys.name(r.next.name)
 	record.Meta = *r.nextMeta.Load()
 	_, err = r.dir.write(ctx, era, txn.If(txn.Missing(key)).Then(
 		txn.Put(key, encodeRecord(record, era.Numbering, r.token, r.dir.lease)), txn.Put(r.next.beat, r.value)))

@@ -199,6 +199,10 @@ func (n *Node) takeRenewal(since, now clock.Time) {
 		n.config.Logger.Warn("claimed the name again, since the directory had forgotten it", "name", granted.Name, "epoch", granted.Epoch.Number)
 		n.noteClaim(granted, since, now)
 		n.goBy(granted, leaseEnd, now)
+		if granted.Name != n.name {
+			n.name = granted.Name
+			go n.awaitName(jury.RealName(n.name), n.name)
+		}
 	}
 	n.links.Renew(leaseEnd, now)
 	n.court.Renewed()

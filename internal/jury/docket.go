@@ -26,7 +26,9 @@ const (
 // docket is a juror's view of the directory.
 type docket struct {
 	entries    map[string]*entry
-	absent     []*entry                    // those that are marked or forgotten
+	absent     []*entry                    // those that are marked or unlisted
+	arrivals   map[string]directory.Change // see arrivals.go
+	passed     []directory.Change          // what the gateway has yet to be told
 	jurors     map[uint64]directory.Record // those that are listed
 	lostJurors map[uint64]clock.Time       // those that the directory has forgotten, and when
 	replaced   map[link.Identity]bool      // forgotten holders whose names it has given to others
@@ -50,44 +52,73 @@ type entry struct {
 func newDocket() docket {
 	return docket{
 		entries: map[string]*entry{}, jurors: map[uint64]directory.Record{}, lostJurors: map[uint64]clock.Time{},
-		replaced: map[link.Identity]bool{}, dials: budget.New(dialBurst, dialEvery), dueAt: clock.Never,
+		arrivals: map[string]directory.Change{}, replaced: map[link.Identity]bool{}, dials: budget.New(dialBurst, dialEvery), dueAt: clock.Never,
 	}
 }
 
-func (e *entry) forgotten() bool { return e.absentAt != 0 && e.mark == nil }
+// unlisted reports whether the directory has no record of the holder. No change will ever say that it is gone.
+func (e *entry) unlisted() bool { return e.absentAt != 0 && e.mark == nil }
+
+func (d *docket) has(e *entry) bool { return d.entries[e.Name] == e }
 
 // Observe takes the changes that a watch reports, and passes them on to Config.Apply.
 func (c *Court) Observe(changes []directory.Change, now clock.Time) {
-	d := &c.docket
-	passed := make([]directory.Change, 0, len(changes))
 	for _, change := range changes {
-		d.retire(change, now)
-		switch old := d.entries[change.Name]; {
-		case change.Mark != nil || change.Forgotten:
-			e := &entry{Record: change.Record, absentAt: now, mark: change.Mark, shown: old != nil && old.shown}
-			if e.mark != nil {
-				e.unanswered = slices.Clone(e.mark.Jurors)
-			}
-			if e.shown && old.Instance != e.Instance {
-				e.shown, passed = false, append(passed, directory.Change{Record: old.Record, Gone: true})
-			}
-			d.entries[change.Name], d.absent, d.dueAt = e, append(d.absent, e), min(d.dueAt, now+lookEvery)
-		case change.Gone:
-			delete(d.entries, change.Name)
-			passed = append(passed, change)
-		default:
-			d.entries[change.Name] = &entry{Record: change.Record, shown: true}
-			passed = append(passed, change)
-		}
+		c.sortChange(change, now)
 	}
-	d.absent = slices.DeleteFunc(d.absent, func(e *entry) bool { return d.entries[e.Name] != e })
 	for _, change := range changes {
 		if !change.Gone {
-			c.noteListed(change.Record, now)
+			c.noteIncarnation(change.Epoch.Incarnation, now)
 		}
 	}
-	c.juror.dueAt = now
+	c.passOn(now)
+}
+
+func (c *Court) passOn(now clock.Time) {
+	d := &c.docket
+	c.admitArrivals(now)
+	d.absent = slices.DeleteFunc(d.absent, func(e *entry) bool { return !d.has(e) })
+	passed := d.passed
+	d.passed, c.juror.dueAt = nil, now
 	c.config.Apply(passed, now)
+}
+
+func (c *Court) enter(change directory.Change, now clock.Time) {
+	d := &c.docket
+	d.retire(change, now)
+	switch old := d.entries[change.Name]; {
+	case change.Mark != nil || change.Forgotten:
+		e := &entry{Record: change.Record, mark: change.Mark}
+		if e.mark != nil {
+			e.unanswered = slices.Clone(e.mark.Jurors)
+		}
+		if old != nil && old.Instance != e.Instance {
+			d.show(old, false)
+		}
+		e.shown = old != nil && old.shown
+		d.addAbsent(e, now)
+	case change.Gone:
+		delete(d.entries, change.Name)
+		d.passed = append(d.passed, change)
+	default:
+		d.entries[change.Name] = &entry{Record: change.Record, shown: true}
+		d.passed = append(d.passed, change)
+		c.noteListed(change.Record)
+	}
+}
+
+func (d *docket) addAbsent(e *entry, now clock.Time) {
+	e.absentAt, d.entries[e.Name], d.absent, d.dueAt = now, e, append(d.absent, e), min(d.dueAt, now+lookEvery)
+}
+
+func (d *docket) show(e *entry, shown bool) {
+	if e.shown != shown {
+		e.shown, d.passed = shown, append(d.passed, directory.Change{Record: e.Record, Gone: !shown})
+	}
+	if !shown && e.unlisted() {
+		e.endProbe()
+		delete(d.entries, e.Name)
+	}
 }
 
 // retire notes what a change means for the record that it replaces.
@@ -106,13 +137,14 @@ func (d *docket) retire(change directory.Change, now clock.Time) {
 	if old.Juror.ID != 0 {
 		d.lostJurors[old.Juror.ID] = now
 	}
-	if change.Instance != old.Instance {
-		d.replaced[link.PeerOf(old.Record).Identity] = true
-	}
 }
 
-func (c *Court) noteListed(record directory.Record, now clock.Time) {
-	c.noteIncarnation(record.Epoch.Incarnation, now)
+func (c *Court) noteListed(record directory.Record) {
+	for _, e := range c.docket.absent {
+		if e.Instance == record.Instance && e.unlisted() && c.docket.has(e) { // it has another name now
+			c.docket.show(e, false)
+		}
+	}
 	if id := record.Juror.ID; id != 0 {
 		if c.docket.jurors[id] = record; c.contacts[id] == nil {
 			c.rollCall.hasten()
@@ -122,10 +154,6 @@ func (c *Court) noteListed(record directory.Record, now clock.Time) {
 
 func (d *docket) hasSuccessor(holder link.Peer) bool { return d.replaced[holder.Identity] }
 
-func (d *docket) keepsForgotten() bool {
-	return slices.ContainsFunc(d.absent, func(e *entry) bool { return e.forgotten() && e.shown })
-}
-
 // knownJurors returns those of earlier incarnations that may still be vouching.
 func (d *docket) knownJurors(now clock.Time) []uint64 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(d.lostJurors)), func(id uint64) bool { return now-d.lostJurors[id] > memory })
@@ -133,31 +161,23 @@ func (d *docket) knownJurors(now clock.Time) []uint64 {
 
 func (c *Court) reviewDocket(now clock.Time) {
 	d := &c.docket
-	d.absent = slices.DeleteFunc(d.absent, func(e *entry) bool {
-		if e.forgotten() && now-e.absentAt > memory { // no change will ever say that it is gone
-			delete(d.entries, e.Name)
-		}
-		return d.entries[e.Name] != e
-	})
 	connected := map[uint64][]*link.Session{}
 	c.links.Each(func(s *link.Session) {
 		if s.Connected() && !s.Ended() {
 			connected[s.Peer().Instance] = append(connected[s.Peer().Instance], s)
 		}
 	})
-	var changes []directory.Change
 	d.dueAt = clock.Never
 	for _, e := range d.absent {
-		if shown := e.shown; now >= e.lookAt {
-			if c.look(e, connected[e.Instance], now); e.shown != shown {
-				changes = append(changes, directory.Change{Record: e.Record, Gone: shown})
-			}
+		if now >= e.lookAt && d.has(e) {
+			c.look(e, connected[e.Instance], now)
 		}
-		d.dueAt = min(d.dueAt, max(e.lookAt, now+lookEvery))
+		if d.has(e) {
+			d.dueAt = min(d.dueAt, max(e.lookAt, now+lookEvery))
+		}
 	}
-	if len(changes) > 0 {
-		c.juror.dueAt = now
-		c.config.Apply(changes, now)
+	if len(d.passed) > 0 {
+		c.passOn(now)
 	}
 }
 
@@ -172,19 +192,21 @@ func (c *Court) look(e *entry, sessions []*link.Session, now clock.Time) {
 	if e.misses++; !proven && e.misses < proofLooks {
 		return
 	}
-	if e.shown, e.misses = proven, 0; e.probe != nil {
+	if e.misses = 0; e.probe != nil {
 		e.rest = min(max(2*e.rest, minRest), maxRest)
 		e.lookAt = now + e.rest
 		e.endProbe()
 	}
+	c.docket.show(e, proven)
 }
 
 // seekProof reports whether a holder has proven that its lease runs, and asks it to otherwise.
+// Any name will do, since the gateway may be the last to hear of a new one.
 func (c *Court) seekProof(e *entry, sessions []*link.Session, now clock.Time) bool {
 	if e.Instance == c.links.Instance() {
-		return c.links.Identity().Name == e.Name && c.links.Leased(now)
+		return c.links.Leased(now)
 	}
-	return slices.ContainsFunc(sessions, func(s *link.Session) bool { return s.Peer().Name == e.Name && s.Proven(now) })
+	return slices.ContainsFunc(sessions, func(s *link.Session) bool { return s.Proven(now) })
 }
 
 func (e *entry) endProbe() {

@@ -153,7 +153,7 @@ func (c *Court) reportIfDone(now clock.Time) {
 		c.config.Report(directory.Report{Incarnation: j.present(), Done: slices.Sorted(maps.Keys(j.exited))})
 	}
 	// A forgotten holder that still proves its lease may have yet to ask.
-	if !j.owesReport || c.docket.keepsForgotten() {
+	if !j.owesReport || c.docket.keepsForgotten(j.present()) {
 		return
 	}
 	var end clock.Time

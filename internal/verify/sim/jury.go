@@ -127,19 +127,21 @@ func (p *process) replace(l *lease, next jury.Jury) {
 			l.tenure.FinishChange()
 			p.renew(l)
 		case found == nil && l.runs():
-			p.claimAgain(l, next, incarnation)
+			p.claimAgain(l, l.Name, next, incarnation)
+		case incarnation != l.Epoch.Incarnation && l.runs():
+			p.claimAgain(l, jury.GuestName(l.Name, incarnation, next.Key), next, incarnation)
 		default:
 			p.startAgain(now)
 		}
 	}, func(clock.Time) { p.replace(l, next) })
 }
 
-func (p *process) claimAgain(l *lease, next jury.Jury, incarnation uint64) {
+func (p *process) claimAgain(l *lease, name string, next jury.Jury, incarnation uint64) {
 	s := &p.world.directory
 	var granted *lease
 	p.ask(func() bool {
-		if s.incarnation == incarnation && s.leases[l.Name] == nil {
-			granted = s.grant(p, p.description(l.Name))
+		if s.incarnation == incarnation && s.leases[name] == nil {
+			granted = s.grant(p, p.description(name))
 			granted.jury, granted.tenure = next, l.tenure
 		}
 		return true
@@ -152,8 +154,11 @@ func (p *process) claimAgain(l *lease, next jury.Jury, incarnation uint64) {
 			l.tenure.FinishChange()
 			p.goBy(granted, now)
 			p.renew(granted)
+			if name != l.Name {
+				p.claim(p.name)
+			}
 		}
-	}, func(clock.Time) { p.claimAgain(l, next, incarnation) })
+	}, func(clock.Time) { p.claimAgain(l, name, next, incarnation) })
 }
 
 // split puts the directory and each process, present or to come, on one of two or three sides.

@@ -54,16 +54,22 @@ var juryMutants = []policyMutant{
 		{"jury/juror.go", "return since + mark.Lease", "return since"},
 	}},
 	{"keeping holders that prove their leases", "TestNoClientNoticesThatTheDirectoryIsAway", []patch{
-		{"jury/docket.go", "s.Peer().Name == e.Name && s.Proven(now)", "false"},
+		{"jury/docket.go", "s.Proven(now)", "false"},
 	}},
 	{"no voucher for a holder with a successor", "TestASecondHolderEndsTheFirstOnceJurorsSeeIt", []patch{
 		{"jury/juror.go", " || c.docket.hasSuccessor(holder)", ""},
+	}},
+	{"a second cluster waits for the fleet", "TestASecondClusterGetsNoWorkUntilTheFleetHasJoinedIt", []patch{
+		{"jury/arrivals.go", "!d.keepsForgotten(change.Epoch.Incarnation)", "true"},
+	}},
+	{"keeping a holder whose name a second cluster has", "TestAHolderKeepsItsWorkWhenASecondClusterHasItsName", []patch{
+		{"jury/arrivals.go", "old = nil", ""},
 	}},
 	{"every juror must find the directory", "TestADirectoryThatHasForgottenWaitsForTheFleet", []patch{
 		{"jury/jury.go", "len(union(r.Awaited, r.Done)) == len(r.Done)", "len(r.Done) > 0"},
 	}},
 	{"reporting after the last voucher", "TestNoNameIsFreedWhileAVoucherRuns", []patch{
-		{"jury/juror.go", "if j.reached(end, now) {", "if j.reached(min(end, 0), now) {"}, {"jury/juror.go", " || c.docket.keepsForgotten()", ""},
+		{"jury/juror.go", "if j.reached(end, now) {", "if j.reached(min(end, 0), now) {"}, {"jury/juror.go", " || c.docket.keepsForgotten(j.present())", ""},
 	}},
 	{"a report is final", "TestAJurorThatHasGivenItsWordVouchesNoMore", []patch{
 		{"jury/juror.go", "if j.reported && ", "if false && "},
