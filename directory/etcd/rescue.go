@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,11 +17,14 @@ import (
 // Every process that meets a full store is ready to make room in it, and only one should. The store takes
 // no write, so it holds no lock. But its revision stands still, and it compacts to each revision only once.
 // So its last few revisions serve as tickets: one for each round, in case the last winner has died.
+// If its operator has compacted those away, the list of alarms is all that can still be written.
 
 const (
 	// rounds is how many tickets there are, and ticketSpan the revisions that each uses up.
 	rounds     = 3
 	ticketSpan = 2
+	// placeholderID marks the member ids of alarms that serve as tickets. The round and a random number follow it.
+	placeholderID = 0xba7011 << 40
 	// roundTime is the length of the first round. Each later one is twice as long, up to longHistory.
 	roundTime = 15 * time.Second
 	// rescueTimeout is enough to rewrite the largest store that etcd recommends, on every member.
@@ -65,7 +70,7 @@ func (d *Directory) dropHistory(ctx context.Context, revision int64, round int) 
 	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		_, err = store.Range(ctx, &pb.RangeRequest{Key: []byte(d.keys.format()), Revision: revision - 1})
 		if errors.Is(err, rpctypes.ErrGRPCCompacted) {
-			return true, nil
+			return d.raisePlaceholder(ctx, round)
 		}
 		return false, err
 	}
@@ -73,6 +78,28 @@ func (d *Directory) dropHistory(ctx context.Context, revision int64, round int) 
 		err = d.compact(ctx, &pb.CompactionRequest{Revision: min(ticket+1, revision), Physical: true})
 	}
 	return err == nil, err
+}
+
+// raisePlaceholder repeats the store's alarm for a member that does not exist, and has the ticket if nobody
+// else has done so in this round. Whoever disarms the store clears it with the rest.
+func (d *Directory) raisePlaceholder(ctx context.Context, round int) (won bool, err error) {
+	if round >= rounds {
+		return true, nil
+	}
+	own := placeholderID | uint64(round)<<32 | uint64(rand.Uint32())
+	isRival := func(alarm *pb.AlarmMember) bool { return alarm.MemberID != own && alarm.MemberID>>32 == own>>32 }
+	raised, err := d.spaceAlarm(ctx, pb.AlarmRequest_GET, 0)
+	if len(raised) == 0 || slices.ContainsFunc(raised, isRival) {
+		return false, err
+	}
+	if _, err = d.spaceAlarm(ctx, pb.AlarmRequest_ACTIVATE, own); err == nil {
+		raised, err = d.spaceAlarm(ctx, pb.AlarmRequest_GET, 0)
+	}
+	if err == nil && !slices.ContainsFunc(raised, isRival) {
+		return true, nil
+	}
+	_, offErr := d.spaceAlarm(ctx, pb.AlarmRequest_DEACTIVATE, own)
+	return false, errors.Join(err, offErr)
 }
 
 // makeRoom does what etcd asks of its operator after a compaction: it shrinks each member's file, and
@@ -120,13 +147,16 @@ func (d *Directory) defragment(ctx context.Context, address string, firstTry boo
 }
 
 func (d *Directory) disarm(ctx context.Context) error {
-	maintenance := pb.NewMaintenanceClient(d.pool.preferred.Load().conn)
-	raised, err := maintenance.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET, Alarm: pb.AlarmType_NOSPACE})
-	for _, alarm := range raised.GetAlarms() {
-		_, offErr := maintenance.Alarm(ctx, &pb.AlarmRequest{
-			Action: pb.AlarmRequest_DEACTIVATE, Alarm: pb.AlarmType_NOSPACE, MemberID: alarm.MemberID,
-		})
+	raised, err := d.spaceAlarm(ctx, pb.AlarmRequest_GET, 0)
+	for _, alarm := range raised {
+		_, offErr := d.spaceAlarm(ctx, pb.AlarmRequest_DEACTIVATE, alarm.MemberID)
 		err = errors.Join(err, offErr)
 	}
 	return err
+}
+
+func (d *Directory) spaceAlarm(ctx context.Context, action pb.AlarmRequest_AlarmAction, member uint64) ([]*pb.AlarmMember, error) {
+	maintenance := pb.NewMaintenanceClient(d.pool.preferred.Load().conn)
+	reply, err := maintenance.Alarm(ctx, &pb.AlarmRequest{Action: action, Alarm: pb.AlarmType_NOSPACE, MemberID: member})
+	return reply.GetAlarms(), err
 }

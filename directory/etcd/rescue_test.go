@@ -19,7 +19,6 @@ import (
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/etcd/internal/testbed"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // countRewrites has a store count how often it is defragmented.
@@ -69,11 +68,9 @@ func TestACrowdRescuesAStoreThatItsOperatorHasCompacted(t *testing.T) {
 	if granted := b.crowd(endpoints, 40*time.Second); granted != 30 {
 		t.Fatalf("%d names were granted", granted)
 	}
-	var verdict error
 	if rewrites.Load() != 1 {
-		verdict = fmt.Errorf("the store was defragmented %d times", rewrites.Load())
+		t.Errorf("the store was defragmented %d times", rewrites.Load())
 	}
-	known.Fails(t, "compacted-etcd-is-defragmented-again", verdict)
 }
 
 func TestACrowdDefragmentsAFullStoreOnce(t *testing.T) {
