@@ -19,6 +19,8 @@ func (c *memberCommand) Run(stdout io.Writer) error {
 	when := "now, or at its next start"
 	if c.Order == member.Move {
 		when += ", if its address is new"
+	} else {
+		when += ", unless it is serving"
 	}
 	_, err := fmt.Fprintf(stdout, "The member in %s will %s %s. \"baton status\" shows when it serves.\n", c.DataDir, c.Order, when)
 	return err

@@ -2,6 +2,8 @@ package etcd_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -9,6 +11,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/etcd/member"
 	"fernhollow.example/baton/directory/internal/conformance"
 )
 
@@ -171,11 +174,16 @@ func TestLosingMostDisksStartsANewIncarnation(t *testing.T) {
 	held := b.claim(dir, "a")
 	for _, lost := range []int{3, 2} {
 		view.Await(held)
-		victims := b.await(b.members)[:lost]
+		all := b.await(b.members)
+		victims := all[:lost]
 		victims.Kill()
 		b.wipe(victims...)
 		wiped := time.Now()
 		b.must(victims.Start())
+		for _, survivor := range all[lost:] {
+			b.awaitReason(victims[0], "baton member reset")
+			b.must(member.Reset.Give(survivor.DataDir))
+		}
 
 		next := b.claim(b.open(etcd.Config{}), "a")
 		if after := time.Since(wiped); after < lease || held.Remaining() > 0 {
@@ -240,5 +248,26 @@ func TestHundredsJoinAtOnce(t *testing.T) {
 		crowd := b.holders(300)
 		time.Sleep(lease)
 		b.expectHeld(crowd)
+	})
+}
+
+func TestTheLastGoodDiskIsKeptUntilAReset(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 3)
+	held := b.claim(b.open(etcd.Config{}), "a")
+	b.members.Kill()
+	b.wipe(b.members[:2]...)
+	b.must(os.Remove(filepath.Join(b.members[2].DataDir, "served"))) // which release 4184008 did not write
+	b.must(b.members[2:].Start())
+	b.awaitReason(b.members[2], "baton member reset")
+	b.must(b.members[:2].Start())
+	b.expectNoService(b.members)
+	b.order(member.Reset, b.members[2])
+	b.expectNewDirectory(b.members, held)
+
+	next := []directory.Lease{b.claim(b.open(etcd.Config{}), "b")}
+	b.expectUnbroken(next, func() {
+		b.resetAll() // as an operator does who goes on from member to member
+		time.Sleep(lease)
 	})
 }

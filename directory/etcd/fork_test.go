@@ -112,6 +112,8 @@ func TestALostHistoryAndALostDiskStartANewDirectory(t *testing.T) {
 	b.wipe(b.members[1])
 	b.members[:1].Signal(syscall.SIGCONT)
 	b.must(b.members[1:2].Start())
+	b.awaitReason(b.members[1], "baton member reset")
+	b.resetAll()
 	b.await(b.members)
 	if next := b.claim(b.open(etcd.Config{}), "a"); held.Remaining() > 0 || next.Record().Epoch.Incarnation == held.Record().Epoch.Incarnation {
 		t.Errorf("epoch %v was granted after %v, which had %v left", next.Record().Epoch, held.Record().Epoch, held.Remaining())

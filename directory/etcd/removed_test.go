@@ -1,7 +1,6 @@
 package etcd_test
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,7 +9,7 @@ import (
 
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/etcd/internal/testbed"
-	"fernhollow.example/baton/directory/internal/conformance"
+	"fernhollow.example/baton/directory/etcd/member"
 )
 
 // Of the two voters that are left, one loses its disk. The third has data, but no seat.
@@ -32,10 +31,8 @@ func TestARemovedMembersDiskDoesNotHoldUpANewDirectory(t *testing.T) {
 			b.wipe(kept[0])
 			list(b.members)
 			b.must(b.members.Start())
-			ctx, cancel := context.WithTimeout(t.Context(), 3*conformance.Patience)
-			defer cancel()
-			_, err := b.members.AwaitServing(ctx)
-			b.must(err)
+			b.order(member.Reset, b.members...)
+			b.await(b.members)
 			b.claim(b.open(etcd.Config{}), "a")
 		})
 	}

@@ -21,6 +21,7 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/etcd/internal/testbed"
+	"fernhollow.example/baton/directory/etcd/member"
 	"fernhollow.example/baton/directory/internal/conformance"
 )
 
@@ -121,6 +122,7 @@ func TestALoneMemberWithADamagedDatabaseStartsAgain(t *testing.T) {
 			b.members.Kill()
 			b.damage(b.members[0], change)
 			b.must(b.members.Start())
+			b.order(member.Reset, b.members...)
 			next := b.claim(b.open(etcd.Config{}), "held")
 			if held.Remaining() > 0 || next.Record().Epoch.Incarnation == held.Record().Epoch.Incarnation {
 				t.Errorf("epoch %v was granted after %v, which had %v left", next.Record().Epoch, held.Record().Epoch, held.Remaining())
@@ -300,6 +302,7 @@ func TestTwoMembersThatDifferStartANewIncarnation(t *testing.T) {
 	b.damage(b.members[0], replacing("here:1", "here:3"))
 	b.must(os.RemoveAll(filepath.Join(b.members[0].DataDir, "notes.json"))) // or it would know by its seals
 	b.must(b.members.Start())
+	b.order(member.Reset, b.members...)
 	dir := b.open(etcd.Config{})
 	conformance.Eventually(t, "the name is free", func() bool {
 		record, err := dir.Lookup(t.Context(), "a")

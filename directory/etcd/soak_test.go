@@ -4,6 +4,8 @@ import (
 	"context"
 	"flag"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"testing"
@@ -11,6 +13,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/etcd/member"
 	"fernhollow.example/baton/directory/internal/conformance"
 )
 
@@ -38,6 +41,7 @@ func TestRandomFaults(t *testing.T) {
 
 	random := rand.New(rand.NewPCG(*soakSeed, 0))
 	pause := func() { time.Sleep(time.Duration(random.Int64N(int64(time.Second)))) }
+	lost := 0
 	for ; ctx.Err() == nil; pause() {
 		first := random.IntN(3)
 		victims := b.members[first:min(3, first+1+random.IntN(3))]
@@ -50,17 +54,48 @@ func TestRandomFaults(t *testing.T) {
 			victims.Kill()
 			if kind >= 8 {
 				b.wipe(victims[0])
+				lost++
 			}
 			pause()
 			b.must(victims.Start())
 		}
+		if b.votersFolders() < 2 {
+			b.resetAll()
+		}
 	}
 	rivals.Wait()
+	if lost > 1 { // the second may have come before the first had its vote again
+		b.resetUnlessServing()
+	}
 	b.await(b.members)
 	last := b.claim(dir, "prize")
 	grants.note(last)
 	view.Await(last)
 	t.Logf("%d grants in %d incarnations", len(grants.epochs), len(grants.highest))
+}
+
+func (b bed) votersFolders() (count int) {
+	for _, one := range b.members {
+		if _, err := os.Stat(filepath.Join(one.DataDir, "voter.json")); err == nil {
+			count++
+		}
+	}
+	return count
+}
+
+func (b bed) resetAll() {
+	b.Helper()
+	for _, one := range b.members {
+		conformance.Eventually(b.T, "the member has started", func() bool { return member.Reset.Give(one.DataDir) == nil })
+	}
+}
+
+func (b bed) resetUnlessServing() {
+	ctx, cancel := context.WithTimeout(b.Context(), conformance.Patience)
+	defer cancel()
+	if _, err := b.members.AwaitServing(ctx); err != nil {
+		b.resetAll()
+	}
 }
 
 // ledger checks each grant of a name against those before it.

@@ -86,6 +86,9 @@ func disks(s *scene) {
 			for _, n := range victims {
 				empty(n)
 			}
+			if len(victims) < len(members) {
+				s.operate("member", "reset", "--data-dir", members[0].Disk())
+			}
 			s.start(members...)
 			s.undone(f)
 			granted := poll(stallLimit, func() bool {

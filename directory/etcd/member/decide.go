@@ -40,8 +40,7 @@ type plan struct {
 }
 
 // decide makes a plan from the standings of the members that answered, of whom only confirmed leaders
-// say that they lead. A member keeps its disk unless a working cluster has no place for it, or its own
-// can never work again.
+// say that they lead. A member keeps its disk unless a working cluster has no place for it.
 func decide(self standing, others []standing) plan {
 	present := append([]standing{self}, others...)
 	leader, led := chooseLeader(self, present)

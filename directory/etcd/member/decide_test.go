@@ -37,7 +37,9 @@ func TestDecide(t *testing.T) {
 		{"of two founders, the higher name yields", 3, []standing{founder("c"), founder("b")}, join, "b"},
 		{"a founder yields to a working cluster", 3, []standing{founder("a"), leader("b")}, join, "b"},
 		{"a founder does not draw away a quorum", 3, []standing{voter("b", 1), founder("a"), voter("c", 1)}, resume, ""},
-		{"the last good disk cannot carry on", 3, []standing{voter("a", 1), empty("b"), empty("c")}, found, ""},
+		{"the last good disk waits for an order", 3, []standing{stands("a", "abc", "abc"), empty("b"), empty("c")}, stayOut, ""},
+		{"and so do the lost ones beside it", 3, []standing{empty("a"), empty("b"), stands("c", "abc", "abc")}, stayOut, ""},
+		{"a founding that was interrupted starts again", 3, []standing{voter("a", 1), empty("b"), empty("c")}, found, ""},
 		{"a lone member founds", 1, []standing{empty("a")}, found, ""},
 		{"a lone member resumes", 1, []standing{voter("a", 1)}, resume, ""},
 		{"five survive two lost disks", 5, []standing{empty("a"), empty("b"), voter("c", 1)}, stayOut, ""},
@@ -77,7 +79,7 @@ func TestAWitnessOfALostHistoryDoesNotCount(t *testing.T) {
 func stands(name, listed, voters string) standing {
 	s := standing{Name: strings.ToLower(name), address: name, Peers: seatsOf(listed), Voters: seatsOf(voters)}
 	if s.Listed = s.Peers.names(); voters != "" {
-		s.Voter, s.Cluster = true, 1
+		s.Voter, s.Cluster, s.Served = true, 1, true
 	}
 	return s
 }
@@ -108,7 +110,7 @@ func TestDecideWhileTheListsChange(t *testing.T) {
 		{"nor do old machines beside one that saw them move", []standing{stands("a", "abc", ""), stands("b", "abc", ""), stands("c", "abc", "ABc")}, stayOut},
 		{"or saw only one of them move", []standing{stands("a", "abc", ""), stands("b", "abc", ""), stands("c", "abc", "Abc")}, stayOut},
 		{"nor new machines beside one that has not", []standing{stands("A", "ABc", ""), stands("B", "ABc", ""), stands("c", "ABc", "abc")}, stayOut},
-		{"members that moved and then lost their disks do", []standing{stands("A", "ABc", ""), stands("B", "ABc", ""), stands("c", "ABc", "ABc")}, found},
+		{"nor members that moved and then lost their disks", []standing{stands("A", "ABc", ""), stands("B", "ABc", ""), stands("c", "ABc", "ABc")}, stayOut},
 		{"an empty namesake is no lost disk", []standing{stands("a", "abc", ""), stands("B", "aBc", ""), stands("c", "abc", "abc")}, stayOut},
 		{"a removal that no record shows strands nobody", []standing{stands("a", "abcd", "abcd"), stands("b", "abc", "abcd")}, resume},
 	} {
@@ -209,28 +211,6 @@ func TestAMemberLeavesItsDirectoryOnlyIfThatHasNoQuorumLeft(t *testing.T) {
 	}
 }
 
-func TestARemovedMemberKeepsItsDiskWhileAnyoneIsAbsent(t *testing.T) {
-	all := map[string]string{"a": "", "b": "", "c": ""}
-	voter := func(name string, voters map[string]string) standing {
-		return standing{Name: name, Cluster: 1, Voter: true, Voters: voters, Peers: all}
-	}
-	two := map[string]string{"a": "", "b": ""}
-	for _, test := range []struct {
-		story  string
-		others []standing
-		want   bool
-	}{
-		{"one of the two voters is empty", []standing{{Name: "a"}, voter("b", two)}, true},
-		{"both have their data", []standing{voter("a", two), voter("b", two)}, false},
-		{"one is absent, and may serve alone", []standing{voter("b", two)}, false},
-		{"one knows of an absent member", []standing{{Name: "a", Peers: seats{"a": "", "d": ""}}, voter("b", two)}, false},
-	} {
-		if got := voter("c", all).feignsQuorum(test.others); got != test.want {
-			t.Errorf("%s: got %v", test.story, got)
-		}
-	}
-}
-
 func TestOnlyAMemberWithALeaderAndAQuickDiskBlamesItsData(t *testing.T) {
 	self := standing{Name: "a", Cluster: 1}
 	followers := []standing{{Name: "b", Cluster: 1, Serving: true}, {Name: "c", Cluster: 1, Serving: true}, {Name: "d", Cluster: 1, Serving: true}}
@@ -240,19 +220,5 @@ func TestOnlyAMemberWithALeaderAndAQuickDiskBlamesItsData(t *testing.T) {
 	}
 	if self.shouldHaveCaughtUp(followers, slowFlush/2) || self.shouldHaveCaughtUp(all, 2*slowFlush) {
 		t.Error("a cut link or a slow disk is blamed on its data")
-	}
-}
-
-func TestAStrayAndItsLeaderGiveUpOnlyWithNoThirdDisk(t *testing.T) {
-	leader, stray, empty := stands("a", "abc", "abc"), stands("b", "abc", "abc"), stands("c", "abc", "")
-	if leader.Leading = true; leader.isStrandedByStrays([]standing{stray, empty}) {
-		t.Error("a leader with a sound follower gives up")
-	}
-	leader.Strays = []string{"b"}
-	if leader.isStrandedByStrays([]standing{stray}) || stray.isStrandedByStrays([]standing{leader}) {
-		t.Error("a disk is given up while the third may have its own")
-	}
-	if !leader.isStrandedByStrays([]standing{stray, empty}) || !stray.isStrandedByStrays([]standing{leader, empty}) {
-		t.Error("a disk is kept that can never be in a quorum")
 	}
 }

@@ -111,6 +111,9 @@ func (d *disk) inspect() {
 		self.Voters = nil
 		_ = json.Unmarshal(data, &self.Voters) // without it, the list of peers has to do
 	}
+	if d.hasChangedScheme() { // the operator has given the cluster a key, or taken it away, and so wants another directory
+		self.Voters = nil
+	}
 	var lost struct{ At, To string }
 	if data, err := os.ReadFile(d.path(lostSeatFile)); err == nil && json.Unmarshal(data, &lost) == nil && lost.At == d.peers[d.mark.Name] {
 		self.Voters = seats{d.mark.Name: lost.To}
@@ -156,6 +159,12 @@ func (d *disk) read() (standing, error) {
 		err = fmt.Errorf("the log ends at %d, and the database has applied %d", log.last, applied)
 	}
 	return self, err
+}
+
+func (d *disk) hasChangedScheme() bool {
+	mark, err := d.readMark()
+	was, is := mark.Peers[mark.Name], d.mark.Peers[mark.Name]
+	return err == nil && was != is && addressOf(was) == addressOf(is)
 }
 
 func (d *disk) database() string { return datadir.ToBackendFileName(d.path(etcdFolder)) }

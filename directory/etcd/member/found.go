@@ -15,8 +15,7 @@ import (
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 )
 
-// Members found a directory by themselves at a first start, and when so many have lost their data that
-// the last one can never have a quorum.
+// Members found a directory only if none of them remembers one: at a first start, or after a [Reset].
 
 // listeningTime is how long a member that lists no other waits before it founds a directory. The
 // members of one that counts it in call within that time.
@@ -24,21 +23,22 @@ const listeningTime = witnessInterval + surveyTimeout + 100*time.Millisecond
 
 const tooFew = "too few members with their data are up to make a quorum"
 
-// planFounding is for a member that has no leader and completes no quorum. It takes part in a new directory
-// only if no other can serve, and every record of one that the listed members have is of those same members.
+// planFounding is for a member that has no leader and completes no quorum.
 func planFounding(self standing, present []standing) plan {
-	listed := slices.DeleteFunc(slices.Clone(present), func(one standing) bool { return !self.Peers.hold(one) })
-	slices.SortFunc(listed, func(a, b standing) int { return strings.Compare(a.Name, b.Name) })
-	for _, one := range listed {
-		if !one.Voters.areAmong(self.Peers) {
-			return plan{why: fmt.Sprintf("%s, and %s has recorded other members than this list of peers: %v", tooFew, one.Name, one.Voters)}
+	present = slices.SortedFunc(slices.Values(present), func(a, b standing) int { return strings.Compare(a.Name, b.Name) })
+	for _, one := range present {
+		if !one.Voters.areAmong(one.Peers) {
+			return plan{why: fmt.Sprintf("%s, and %s has recorded other members than its list of peers: %v", tooFew, one.Name, one.Voters)}
 		}
-		if self.listDiffers(one) { // majorities of different lists need not overlap
-			return plan{why: fmt.Sprintf("%s, and the peers are %v here but %v at %s", tooFew, self.Listed, one.Listed, one.Name)}
+		if one.Served && len(one.Voters) > 0 { // a founding that was interrupted before that starts again
+			return plan{why: tooFew}
 		}
 	}
-	knowsOfOne := func(one standing) bool { return one.Serving || one.Voters.mayHaveQuorum(present) }
-	if self.Peers.mayHaveQuorum(present) || slices.ContainsFunc(present, knowsOfOne) {
+	listed := slices.DeleteFunc(slices.Clone(present), func(one standing) bool { return !self.Peers.hold(one) })
+	if i := slices.IndexFunc(listed, self.listDiffers); i >= 0 { // majorities of different lists need not overlap
+		return plan{why: fmt.Sprintf("%s, and the peers are %v here but %v at %s", tooFew, self.Listed, listed[i].Listed, listed[i].Name)}
+	}
+	if self.Peers.mayHaveQuorum(present) {
 		return plan{why: tooFew}
 	}
 	switch founder := slices.IndexFunc(listed, func(one standing) bool { return one.Leading }); {
@@ -82,6 +82,9 @@ func (s *server) closeIfForgetful(ctx context.Context) error {
 	return nil
 }
 
+// hasServed goes by the notes for a folder of release 4184008, which has no servedFile.
+func (d *disk) hasServed() bool { return d.has(servedFile) || d.has(notesFile) }
+
 func (d *disk) noteServed() error {
 	if d.has(servedFile) {
 		return nil
@@ -95,42 +98,3 @@ func (d *disk) noteServed() error {
 // votersToServe is the fewest voters whose quorum is a majority of all members. Since a new cluster
 // takes no clients with fewer, two clusters never serve at once.
 func votersToServe(size int) int { return size / 2 * 2 }
-
-// Three kinds of member have a voter's folder and can be in no quorum. Each gives up its data if that
-// is all that keeps the others from founding a directory.
-
-// isStrandedLearner reports whether most voters lost their data before this member got its vote.
-func (s *server) isStrandedLearner(self standing, others []standing) bool {
-	if _, learning := s.learning(); !learning || !self.Voter {
-		return false
-	}
-	return time.Since(s.began) > lastWitnessTime && !s.voters().mayHaveQuorum(others)
-}
-
-// isStrandedByStrays reports whether this member is a stray or the leader of one, and too few others
-// have data ever to remove that.
-func (s standing) isStrandedByStrays(others []standing) bool {
-	all := append([]standing{s}, others...)
-	return slices.ContainsFunc(all, func(leader standing) bool {
-		present := slices.Clone(all)
-		for i, one := range present {
-			present[i].Voter = one.Voter && !leader.takesForStray(one)
-		}
-		involved := leader.takesForStray(s) || leader.Name == s.Name && slices.ContainsFunc(others, s.takesForStray)
-		return involved && !leader.Voters.mayHaveQuorum(present)
-	})
-}
-
-// takesForStray reports whether this member leads, and lacks the history of another.
-func (s standing) takesForStray(other standing) bool {
-	return s.Leading && other.Cluster == s.Cluster && slices.Contains(s.Strays, other.Name)
-}
-
-// feignsQuorum reports whether this member, which has been removed, is all that makes a quorum seem possible.
-// All must be present. An absent one may serve with fewer voters, and empty members would found a second directory.
-func (s standing) feignsQuorum(others []standing) bool {
-	present := append([]standing{s}, others...)
-	missesSome := func(one standing) bool { return one.Peers.absent(present)+one.Voters.absent(present) > 0 }
-	lacksQuorum := func(one standing) bool { return len(one.Voters) > 0 && !one.Voters.mostly(others, s.sharesDataWith) }
-	return s.Voter && !slices.ContainsFunc(present, missesSome) && slices.ContainsFunc(present, lacksQuorum)
-}

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -16,7 +17,7 @@ const (
 	// Move has the member take its name's seat from whatever address has it. That needs a quorum, and loses nothing.
 	Move Order = "move"
 	// Reset has the member forget its data and who the members were. It then joins any directory that serves.
-	// If most members are reset, they found a new one, in which every name must be claimed again.
+	// If most members are reset, they found a new one, in which every name must be claimed again. One that serves ignores it.
 	Reset Order = "reset"
 )
 
@@ -65,6 +66,19 @@ func (d *disk) finishMove() error {
 		return nil
 	}
 	return d.finish(Move)
+}
+
+// heedReset ends a run for [Reset], unless the member serves. An operator who resets each member in turn
+// would otherwise break the directory that the first reset has let them found.
+func (m *Member) heedReset(ctx context.Context, server *server) error {
+	if !m.disk.hasOrder(Reset) {
+		return nil
+	}
+	if !server.serving.Load() || !server.caughtUp(ctx) {
+		return errors.New("the operator has ordered a reset")
+	}
+	m.log.Warn("ignoring the order to reset, since this member serves")
+	return m.disk.finish(Reset)
 }
 
 // reset carries out [Reset], while etcd is not running.

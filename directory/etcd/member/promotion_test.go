@@ -2,6 +2,7 @@ package member_test
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httputil"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/directory/etcd/member"
 	"fernhollow.example/baton/directory/internal/conformance"
 )
 
@@ -71,10 +73,10 @@ func TestALeaderThatIsLostBeforeAPromotionStrandsNobody(t *testing.T) {
 		})
 	}
 	leader, dir := start(t, members[0]), open(t, endpoints, nil)
-	start(t, members[1])
+	left := []*member.Member{start(t, members[1])}
 	awaitServing(t, dir, 2)
 	withholding.Store(true)
-	start(t, members[2])
+	left = append(left, start(t, members[2]))
 	conformance.Eventually(t, "the member asks for its vote", func() bool {
 		_, err := os.Stat(filepath.Join(members[2].DataDir, "voter.json"))
 		return err == nil
@@ -84,6 +86,11 @@ func TestALeaderThatIsLostBeforeAPromotionStrandsNobody(t *testing.T) {
 	}
 	withholding.Store(false)
 	start(t, members[0])
-	time.Sleep(5 * time.Second)
+	for _, one := range left {
+		conformance.Eventually(t, "it names the command", func() bool { return strings.Contains(fmt.Sprint(one.Ready()), "baton member reset") })
+	}
+	for _, one := range members[1:] {
+		must(0, member.Reset.Give(one.DataDir))
+	}
 	awaitServing(t, dir, 3)
 }

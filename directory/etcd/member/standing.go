@@ -38,8 +38,6 @@ type standing struct {
 	Flushes [2]time.Duration `json:"flushes"`
 	// Delays are how long each other member took to answer its last survey.
 	Delays map[string]time.Duration `json:"delays"`
-	// Strays are the members in which a leader has found a history that it lacks.
-	Strays []string `json:"strays,omitempty"`
 
 	// Whoever asked adds these.
 	address  string        // where the member answered
@@ -55,7 +53,7 @@ type standing struct {
 // standing returns how this member stands now.
 func (m *Member) standing() standing {
 	self := m.disk.standing()
-	self.Served = m.disk.has(servedFile)
+	self.Served = m.disk.hasServed()
 	if server := m.server.Load(); server != nil {
 		self.Cluster = uint64(server.etcd.Cluster().ID())
 		self.Leading = server.etcd.Leader() == server.etcd.MemberID()
@@ -68,7 +66,6 @@ func (m *Member) standing() standing {
 		self.Running, self.beside, self.Copied = true, nil, false
 		if self.Leading {
 			self.sightings = self.addSightings(server.acknowledged())
-			self.Strays = server.screen.strays()
 		}
 	}
 	return self

@@ -65,7 +65,7 @@ func (m *Member) stayingOut(why string, silent silence) error {
 	if len(silent) > 0 {
 		why += fmt.Sprintf(" (%v)", silent)
 	}
-	return fmt.Errorf("%s; start the missing members or, if most are gone for good, replace them and run %s for each member",
+	return fmt.Errorf("%s; start the missing members or, if most or their data are gone for good, replace them and run %s for each member",
 		why, m.disk.command(Reset))
 }
 

@@ -73,8 +73,8 @@ func (m *Member) tend(ctx context.Context, server *server) error {
 		if err := m.disk.checkRoom(roomToRun); err != nil {
 			return err
 		}
-		if m.disk.hasOrder(Reset) {
-			return errors.New("the operator has ordered a reset")
+		if err := m.heedReset(ctx, server); err != nil {
+			return err
 		}
 		if err := m.advance(ctx, server); err != nil {
 			return err
@@ -96,7 +96,7 @@ func (m *Member) tend(ctx context.Context, server *server) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-server.etcd.StopNotify():
-			return m.whyStopped(ctx)
+			return m.stayingOut("etcd stopped, as it does when the others have removed it", nil)
 		case <-time.After(interval):
 		}
 
@@ -104,14 +104,6 @@ func (m *Member) tend(ctx context.Context, server *server) error {
 			return err
 		}
 	}
-}
-
-// whyStopped ends a run that etcd has ended itself.
-func (m *Member) whyStopped(ctx context.Context) error {
-	if others, _ := m.survey(ctx); ctx.Err() == nil && m.disk.standing().feignsQuorum(others) {
-		return fmt.Errorf("it has been removed, and most voters have lost their data, so %w", errGiveUp)
-	}
-	return errors.New("etcd stopped, as it does when the others have removed it")
 }
 
 // whyLate ends a run that has not come to serve. If most members serve, and nothing else holds this one up,
@@ -155,9 +147,6 @@ func (m *Member) review(ctx context.Context, server *server) error {
 	if server.outdated.Load() {
 		return errMissedRevival
 	}
-	if self.isStrandedByStrays(others) || server.isStrandedLearner(self, others) {
-		return fmt.Errorf("most members have lost their data or have another history, so %w", errGiveUp)
-	}
 	if rival, ok := m.findRival(ctx, self, others); ok {
 		m.disk.noteVoters(rival.Voters)
 		return fmt.Errorf("%s leads a larger or newer directory, so %w", rival.Name, errGiveUp)
@@ -165,9 +154,11 @@ func (m *Member) review(ctx context.Context, server *server) error {
 	if !self.Voter || server.etcd.Leader() == 0 {
 		return m.reconsider(ctx, server, self, others, silent)
 	}
-	if self.Serving {
+	if self.Serving && (len(server.screen.strays()) == 0 || server.caughtUp(ctx)) {
 		m.condition.report(m.log, nil)
 		m.condition.compareLists(m.log, self, others)
+	} else {
+		m.condition.report(m.log, m.stayingOut("no quorum has agreed with its data yet", silent))
 	}
 	if self.Leading {
 		m.removeStrays(ctx, server)
@@ -186,7 +177,7 @@ func (m *Member) reconsider(ctx context.Context, server *server, self standing, 
 	founder := !self.Voter && len(server.etcd.Cluster().Members()) == 1 // it is told to found until it has elected itself
 	switch next := decide(self, others); {
 	case next.course == found && !founder:
-		return errors.New("most members have lost their data")
+		return errors.New("the founding of the directory was interrupted")
 	case next.course == stayOut:
 		m.condition.report(m.log, m.stayingOut(next.why, silent))
 	case next.course == join && next.leader.Cluster != self.Cluster:
@@ -248,7 +239,10 @@ func (m *Member) advance(ctx context.Context, server *server) error {
 	if learning || !m.disk.standing().Voter {
 		return nil
 	}
-	if !server.promotion.isStored(server.etcd.CommittedIndex(), append([]standing{m.standing()}, m.heard.all()...)) {
+	self := m.standing()
+	present := append([]standing{self}, m.heard.all()...)
+	// At a founding, a crash would otherwise leave a member that has served with nobody who shares its data.
+	if !self.completesQuorum(present) || !server.promotion.isStored(server.etcd.CommittedIndex(), present) {
 		return nil
 	}
 	if !server.settleRevival(ctx) {
