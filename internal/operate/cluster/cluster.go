@@ -193,6 +193,11 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	freeing, stopFreeing := context.WithCancel(ctx)
 	defer stopFreeing()
 	go c.freeLastRun(freeing)
+	defer time.AfterFunc(oldLeaseTime, func() { // a member with a damaged folder names the command that it waits for
+		if _, err := c.readDirectory(freeing); err != nil && freeing.Err() == nil {
+			c.config.Logger.Warn("waiting for the directory", "cause", err)
+		}
+	}).Stop()
 	if err := start(stages); err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 
 // process is one child of the supervisor.
 type process struct {
+	port  int // for other nodes; guarded by Cluster.mu
 	name  string
 	cmd   *exec.Cmd
 	log   string

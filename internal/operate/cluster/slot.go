@@ -34,6 +34,7 @@ type slot struct {
 
 	// Guarded by Cluster.mu.
 	running []*process // oldest first
+	ports   []int      // where its processes have listened, the latest first
 	lastPID int        // of the process that exited last
 	backoff time.Duration
 	// due means that the name is owed a process whenever it has none: it was added, or it crashed.
@@ -141,12 +142,17 @@ func (c *Cluster) launch(s *slot, how claim) (*process, error) {
 		return nil, context.Cause(c.ctx)
 	}
 	args := slices.Concat([]string{c.config.Program, string(s.role), string(how), s.name}, s.flags, c.memoryFlags(s))
+	port := 0
+	if s.role != memberRole {
+		port = c.portFor(s)
+		args = append(args, "--listen", loopback(port))
+	}
 	p, err := spawn(s.name, cmp.Or(c.pinned, c.config.Program), args, c.home.log(s.name))
 	if err != nil {
 		return nil, err
 	}
 	c.mu.Lock()
-	s.running = append(s.running, p)
+	p.port, s.running = port, append(s.running, p)
 	away := c.scaledAway(s)
 	if c.config.ShareMemory && s.role == roster.Stage { // a scale may have changed it since the flag
 		p.sendMemory(c.memoryShare())
@@ -157,6 +163,25 @@ func (c *Cluster) launch(s *slot, how claim) (*process, error) {
 	}
 	c.tasks.Go(func() { c.supervise(s, p, how) })
 	return p, nil
+}
+
+// portFor returns the latest of a slot's ports that is free, since gateways with no directory look for a stage
+// where it last was. It returns 0, for any port, if the machine has none to reserve.
+func (c *Cluster) portFor(s *slot) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	free := func(port int) bool {
+		return !slices.ContainsFunc(s.running, func(p *process) bool { return p.port == port }) && checkFree(port) == nil
+	}
+	var port int
+	if i := slices.IndexFunc(s.ports, free); i >= 0 {
+		port = s.ports[i]
+		s.ports = slices.Delete(s.ports, i, i+1)
+	} else {
+		port, _ = c.ports.Choose(1)
+	}
+	s.ports = slices.Insert(s.ports, 0, port)
+	return port
 }
 
 // supervise follows a process to its end, and replaces it if that leaves its name with a crash to repair.
