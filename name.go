@@ -83,13 +83,20 @@ func (p *process) replace(ctx context.Context, number int, nameOf func(number in
 // as after a pause. Unless an operator moved the name, the process is still wanted: it takes another
 // if it may, and can otherwise fail, so that its supervisor starts it again.
 func (p *process) displaced(ctx context.Context, name string) error {
-	if p.wasMoved(ctx, name) {
+	visits := p.node.Visits() // so it may have work
+	if moved := p.wasMoved(ctx, name); moved && visits {
+		p.startDrain()
+		return nil
+	} else if moved {
 		return node.ErrReplaced
 	}
 	if naming := p.naming.Load(); p.draining.Load() {
 		return p.claimAnyFree(ctx, firstStray, naming.nameOf)
 	} else if naming.anyFree {
 		return p.claimAnyFree(ctx, 0, naming.nameOf)
+	}
+	if visits {
+		return p.node.Claim(ctx, name)
 	}
 	if p.config.FailIfNameTaken {
 		return fmt.Errorf("another process took the name %s after this one's lease had ended", name)

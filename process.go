@@ -38,6 +38,10 @@ type process struct {
 	draining atomic.Bool
 	drained  atomic.Bool // in time
 	done     chan struct{}
+	// visiting ends once the process serves as a guest with no directory.
+	visiting    context.Context
+	setVisiting func()
+	startDrain  func()
 }
 
 // machine is a stage's or a gateway's state machine.
@@ -63,6 +67,7 @@ func (p *process) prepare(config Node, m Model, info roster.Info) (spec model.Sp
 	info.Model, info.Stages, info.Protocol = roster.Fingerprint(spec), spec.Stages, link.Protocol
 	info.Host, info.Zone, info.PID = p.config.Host, p.config.Zone, os.Getpid()
 	p.info, p.done = info, make(chan struct{})
+	p.visiting, p.setVisiting = context.WithCancel(context.Background())
 	if config.AuditDir != "" {
 		p.audit, err = audit.Create(config.AuditDir)
 	}

@@ -33,6 +33,8 @@ const (
 type readiness struct {
 	// verdict is nil until there is one. It points to nil if a gateway can use the stage, or the cluster had none.
 	verdict atomic.Pointer[error]
+	// host is the last gateway to have invited the stage as a guest.
+	host atomic.Pointer[directory.Record]
 
 	refreshing singleflight.Group // guards the rest
 	approver   directory.Record
@@ -61,6 +63,9 @@ func (r *readiness) refresh(p *process) error {
 		return nil
 	}
 	r.approver = directory.Record{}
+	if host := r.host.Load(); host != nil && p.node.Visits() {
+		return r.ask(p, []directory.Record{*host})
+	}
 	own, others, err := p.listGateways()
 	switch {
 	case err != nil:

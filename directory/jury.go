@@ -47,6 +47,8 @@ type Clerk interface {
 	Report(ctx context.Context, report Report) error
 	// LeaseLength is that of this client's leases.
 	LeaseLength() time.Duration
+	// Location is the same for clients that were given the same addresses and prefix.
+	Location() string
 }
 
 // ReservedError is the [ErrHeld] of a name that nobody renews, but that a jury may be extending.

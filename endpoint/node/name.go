@@ -68,6 +68,9 @@ func (n *Node) tryClaim(ctx context.Context, name string, leaves func(present st
 		if err := context.Cause(n.ctx); err != nil {
 			return err
 		}
+		if n.Visits() { // as a new instance, which has made no claim of its own
+			return n.tryClaim(ctx, name, leaves)
+		}
 		return directory.ErrHeld // by this claim, until just now
 	}
 	lease.ReportLoad(func() (load int) {
@@ -225,18 +228,27 @@ func (n *Node) rejoin(lost directory.Lease) {
 			n.startInstance()
 		}
 	})
-	if !current {
-		return
+	switch {
+	case current && reclaim:
+		n.regain(lost)
+	case current:
+		n.warnOfLoss(lost)
+		n.Stop(directory.ErrLost)
 	}
+}
+
+func (n *Node) warnOfLoss(lost directory.Lease) {
+	n.config.Logger.Warn("the lease ended", "name", lost.Record().Name, "epoch", lost.Record().Epoch.Number)
+}
+
+// regain claims the name of an earlier instance's lease, or stops the node.
+func (n *Node) regain(lost directory.Lease) {
+	n.warnOfLoss(lost)
+	_ = lost.Release(n.ctx) // so that the name need not wait for its jury; it outlasts an outage
 	name := lost.Record().Name
-	n.config.Logger.Warn("the lease ended", "name", name, "epoch", lost.Record().Epoch.Number)
-	err := directory.ErrLost
-	if reclaim {
-		n.release(lost) // so that the name need not wait for its jury
-		err = n.reclaim(jury.RealName(name))
-	}
+	err := n.reclaim(jury.RealName(name))
 	if errors.Is(err, directory.ErrHeld) {
-		if n.Name() != name {
+		if n.Name() != name && !n.Visits() {
 			return // it was a temporary name, and TakeOver has got the public one
 		}
 		err = ErrReplaced

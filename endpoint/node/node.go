@@ -93,6 +93,8 @@ type Node struct {
 	court     *jury.Court
 	apply     func([]directory.Change, clock.Time) // see Watch
 	retired   link.Stats                           // of earlier tables
+	viewed    bool                                 // the directory has answered a watch
+	guest     directory.Record                     // see Visit
 	name      string
 	lease     directory.Lease
 	announced func(meta []byte) []byte // see Announce
@@ -280,6 +282,10 @@ func (n *Node) Stats() (stats Stats) {
 		}
 		if lease, ok := n.lease.(jury.Extensible); ok {
 			stats.OnJuryFor, stats.JuryLeft = lease.Account().OnJury(now)
+		}
+		if tenure := n.court.Guest(); tenure != nil {
+			stats.LeaseLeft = max(0, tenure.Until()-now)
+			stats.OnJuryFor, stats.JuryLeft = tenure.OnJury(now)
 		}
 	})
 	return stats

@@ -120,3 +120,27 @@ func TestNodesRejoinAWipedDirectory(t *testing.T) {
 		t.Errorf("a stage was replaced:\n%s", after.Text(status.Layout{}))
 	}
 }
+
+// With one replica and one gateway, every request needs the guests.
+func TestNodesRestartWithNoDirectory(t *testing.T) {
+	r := newRig(t, shape{replicas: 1, gateways: 1, directories: 1, gatewayFlags: calm})
+	before := r.status()
+	r.awaitFile("jurors/view-*.json", "fake/r0/s1")
+	r.outage(func() {
+		r.kill("directory/0", "fake/r0/s1", "gateway/0")
+		r.start("gateway/0", "fake/r0/s1")
+	})
+	traffic := r.traffic()
+	traffic.round()
+	r.start("directory/0")
+	r.await("the real names", func(now status.Report) bool {
+		return slices.EqualFunc(before.All(), now.All(), func(a, b status.Process) bool {
+			return a.Name == b.Name && b.State == status.Serving && (a.Epoch == 0 || b.Epoch > a.Epoch)
+		})
+	})
+	traffic.round()
+	traffic.finish()
+	if report := r.stop(); report.Failovers > 0 {
+		t.Errorf("a guest lost its work:\n%v", report)
+	}
+}

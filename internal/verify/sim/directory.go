@@ -156,6 +156,7 @@ func (s *registry) changed() {
 // view is what a gateway has been told of the directory.
 type view struct {
 	told    map[string]lease
+	seen    bool // at least once
 	pending bool
 	stale   int // faults that hold its watch up
 	// readsTake is added to each fresh read.
@@ -181,6 +182,7 @@ func (p *process) readView(delay time.Duration) {
 		changes := p.view.update(&w.directory)
 		readAt, version := w.now, w.directory.changes
 		p.turn(func(now clock.Time) {
+			p.view.seen = true
 			p.court.Observe(changes, now)
 			if p.view.pending = false; w.now > readAt && (p.host == nil || w.directory.changes > version) {
 				p.refreshView() // more may have changed during a pause, or the wait for a core

@@ -67,6 +67,12 @@ func (p *process) openCourt() {
 	})
 	p.noteExits(p.clock())
 	p.followExits()
+	w.after(jury.InviteEvery, p.hostGuests)
+	w.after(recallAfter, func() {
+		if !p.view.seen {
+			p.turn(p.recall)
+		}
+	})
 }
 
 // tellDirectory makes a call until it gets through. A try may land after its sender has died.

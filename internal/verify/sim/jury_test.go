@@ -14,6 +14,7 @@ import (
 var juriesMode = mode{name: "juries", maxFaults: 8, healing: 1, replicas: 2, juries: true, faults: []namedFault{
 	{"split", split}, {"split", split}, {"split", split}, {"newcomer", newcomer}, {"newcomer", newcomer}, {"outage", outage}, {"wipe", wipe},
 	{"cut from the directory", loseDirectory}, {"isolation", isolate}, {"cut", cutOff}, {"lag", lag}, {"stale view", staleView},
+	{"restart in an outage", restartInOutage}, {"restart of a gateway in an outage", toGateway(restartInOutage)},
 	{"lost answers", loseAnswers}, {"kill", kill}, {"pause", pause}, {"drain", drain}, {"move", move},
 	{"kill of a gateway", toGateway(kill)}, {"pause of a gateway", toGateway(pause)}, {"loss of a gateway's machine", toGateway(loseWithFolder)},
 }}

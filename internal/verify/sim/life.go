@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -23,6 +24,7 @@ type life struct {
 	links     *link.Table
 	sockets   *sockets
 	lease     *lease // of its present name
+	guest     *lease // of a name that it has made up, or nil
 	leaseEnd  clock.Time
 	retired   bool
 	rejoining bool // it lost its name, and gives up if it is not free
@@ -95,6 +97,7 @@ func (p *process) claim(name string) {
 			if moves := p.lease.Name == roster.Incoming(name); moves && !p.dead && !p.draining { // asking takes a message of its own
 				old.holder.drain()
 			}
+		case p.guest != nil, old.holder == p: // it waits
 		case p.rejoining && p.draining:
 			name = roster.StageName(w.spec.Name, strayReplicas+p.pid, p.info.Stage)
 			p.name = name
@@ -173,7 +176,7 @@ func (p *process) renew(l *lease) {
 // startAgain is what a process does when it learns that it has lost its name.
 func (p *process) startAgain(now clock.Time) {
 	p.world.say("%v has lost its name", p)
-	lost := p.lease
+	lost := cmp.Or(p.lease, p.guest)
 	lost.tenure.End()
 	p.setLeaseEnd(now, now)
 	p.machine.Stop(now)
@@ -183,7 +186,11 @@ func (p *process) startAgain(now clock.Time) {
 		return
 	}
 	p.sockets.closeAll()
-	p.world.directory.release(lost)
+	if p.world.directory.reachable(p) {
+		p.world.directory.release(lost)
+	} else {
+		p.tellDirectory(func() { p.world.directory.release(lost) })
+	}
 	p.begin(false)
 	p.rejoining = true
 	if p.draining {

@@ -65,6 +65,27 @@ var juryMutants = []policyMutant{
 	{"keeping a holder whose name a second cluster has", "TestAHolderKeepsItsWorkWhenASecondClusterHasItsName", []patch{
 		{"jury/arrivals.go", "old = nil", ""},
 	}},
+	{"a guest's pause is fenced", "TestAStageThatOutlastsItsLeaseServesAgainAsANewInstance", []patch{
+		{"jury/guests.go", "t == nil || !c.links.Leased(now)", "t == nil"},
+	}},
+	{"no guest drops work", "TestAStageWithWorkWaitsForTheDirectoryThoughItIsInvited", []patch{
+		{"jury/guests.go", "work == 0 && ", ""},
+	}},
+	{"a gateway with no lease becomes a guest", "TestAFleetThatHasLapsedServesAgainWithNoDirectory", []patch{
+		{"jury/guests.go", "> strandedAfter", "> RideOut"},
+	}},
+	{"a guest takes its predecessor's place", "TestProcessesRestartWithNoDirectory", []patch{
+		{"jury/guests.go", "e.Address == guest.Address", "false"},
+	}},
+	{"remembering where stages were", "TestAStageThatLeftBeforeTheOutageIsFoundAgain", []patch{
+		{"gateway/steer/view.go", "v.noteVacancy(l)", ""},
+	}},
+	{"inviting in turn", "TestAStageThatLeftBeforeTheOutageIsFoundAgain", []patch{
+		{"jury/guests.go", "p.Address > c.guests.lastInvited", "true"},
+	}},
+	{"a saved view gives way to the directory's", "TestAGatewayDropsWhatItRecalledOnceTheDirectoryAnswers", []patch{
+		{"jury/docket.go", "c.forgetRecalled(now)", ""},
+	}},
 	{"every juror must find the directory", "TestADirectoryThatHasForgottenWaitsForTheFleet", []patch{
 		{"jury/jury.go", "len(union(r.Awaited, r.Done)) == len(r.Done)", "len(r.Done) > 0"},
 	}},

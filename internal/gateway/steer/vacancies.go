@@ -1,0 +1,37 @@
+package steer
+
+import (
+	"maps"
+	"slices"
+
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/roster"
+)
+
+// This file remembers where stages were, since one that restarts with no directory can be found only there.
+
+func (v *view) noteVacancy(l *listing) {
+	if v.vacated == nil {
+		v.vacated = map[string]link.Peer{}
+	}
+	v.vacated[roster.PublicName(l.Name)] = l.peer.Address
+}
+
+// Vacancies returns the holders that the gateway has lost and not seen replaced, one for each address, in no order.
+func (s *Gateway) Vacancies() []link.Peer {
+	byAddress := map[string]link.Peer{}
+	for _, name := range slices.Sorted(maps.Keys(s.view.vacated)) {
+		if lost := s.view.vacated[name]; s.scope.Find(name) == nil && s.scope.Find(lost.Name) == nil {
+			byAddress[lost.Address] = lost
+		}
+	}
+	for _, l := range s.view.listed {
+		if lost := l.peer.Address; l.Verdict >= health.Unreachable {
+			byAddress[lost.Address] = lost
+		} else {
+			delete(byAddress, lost.Address)
+		}
+	}
+	return slices.Collect(maps.Values(byAddress))
+}

@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/record"
+)
+
+// restart starts a dead process's successor. A stage's has the same address.
+func (w *world) restart(old *process) *process {
+	if old.owner != nil {
+		return w.startGateway(old.info.Replica)
+	}
+	return w.startStage(old.info.Replica, old.info.Stage, old.address, false)
+}
+
+// restartInOutage kills a process, and starts it again while the directory is away.
+func restartInOutage(w *world, p *process) func() {
+	heal := outage(w, p)
+	p.die(w.chance(0.5))
+	w.report(p, w.now, false)
+	w.restart(p)
+	return heal
+}
+
+func (p *process) isLeased() bool { return p.links.Leased(p.clock()) }
+
+func (s *script) allHaveTheirNames() bool {
+	return !slices.ContainsFunc(s.processes, func(p *process) bool { return !p.dead && !p.hasItsName() })
+}
+
+// There is one replica, so every request needs the guests.
+func TestProcessesRestartWithNoDirectory(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		gateways int
+		victims  []int
+		within   time.Duration
+	}{
+		"a stage":           {3, []int{1}, time.Second},
+		"a gateway":         {3, []int{3}, 3 * time.Second},
+		"both":              {3, []int{1, 3}, 3 * time.Second},
+		"the only gateway":  {1, []int{3}, 5 * time.Second},
+		"the whole cluster": {3, []int{0, 1, 2, 3, 4, 5}, 4 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed, back := range []func(*registry){func(*registry) {}, (*registry).wipe, (*registry).startEmpty} {
+				s := withJuries(t, uint64(seed), test.gateways, replicas(1), func(s *setup) { s.cost /= 3 })
+				heal := s.directory.outage()
+				s.runFor(3 * time.Second)
+				for _, i := range test.victims {
+					s.processes[i].die(seed == 1)
+					s.restart(s.processes[i])
+				}
+				s.runFor(test.within)
+				for _, gateway := range s.liveGateways() {
+					err := gateway.owner.Admits(gateway.clock())
+					s.expect(err == nil && len(gateway.owner.Vacancies()) == 0, "measured: seed %d: %v lacks a stage: %v", seed, gateway, err)
+				}
+				s.restarts = 0
+				s.plainStreams(4, 450)
+				s.after(2*time.Second, func() {
+					heal()
+					back(&s.directory)
+					s.after(4*time.Second, raise(&s.gateway().view.stale, 1))
+				})
+				s.expectUnnoticed(10 * time.Second)
+				if noneKnewTheFleet := test.gateways != 3 || len(test.victims) > 2; noneKnewTheFleet {
+					s.directory.closedUntil = 0 // as by the operator's word
+				}
+				s.expect(s.runUntil(time.Second, s.allHaveTheirNames), "measured: seed %d: some are still guests", seed)
+			}
+		})
+	}
+}
+
+func TestAStageThatOutlastsItsLeaseServesAgainAsANewInstance(t *testing.T) {
+	s := withJuries(t, 1, 3)
+	s.directory.outage()
+	stage := s.at(s.crowd(9, 400)[0], 1)
+	for range 2 { // the second time, it is a guest already
+		instance := stage.links.Instance()
+		s.freezeFor(stage, betweenTurns, 3*time.Second)
+		s.runFor(3*time.Second + time.Millisecond)
+		s.expect(s.runUntil(40*time.Second, stage.isLeased) && stage.links.Instance() != instance, "measured: it has not started anew")
+		s.runFor(time.Second)
+	}
+	s.finish()
+}
+
+// It has lost most of its jury, but not the gateway that invites it.
+func TestAStageWithWorkWaitsForTheDirectoryThoughItIsInvited(t *testing.T) {
+	s := withJuries(t, 1, 3, replicas(1))
+	c := s.streaming(10)
+	s.after(10*time.Second, s.directory.outage())
+	for _, gateway := range s.liveGateways() {
+		if gateway != c.stream.gateway {
+			s.after(10*time.Second, s.block(s.at(c, 1), gateway))
+		}
+	}
+	s.awaitClients()
+	s.expect(c.err == nil && s.restarts == 0 && s.count(record.Rebuilt, s.processes[1]) == 0, "measured: it has dropped its work")
+}
+
+func TestAFleetThatHasLapsedServesAgainWithNoDirectory(t *testing.T) {
+	s := withJuries(t, 1, 1)
+	heal := s.directory.outage()
+	s.freezeFor(s.gateway(), betweenTurns, 3*time.Second)
+	s.runFor(36 * time.Second)
+	s.restarts = 0
+	s.after(3*time.Second, heal)
+	s.expectUnnoticed(5 * time.Second)
+	s.expect(s.allHaveTheirNames(), "measured: some are still guests")
+}
+
+func TestAStageThatLeftBeforeTheOutageIsFoundAgain(t *testing.T) {
+	s := withJuries(t, 1, 3, replicas(6))
+	left := slices.Clone(s.processes[:15])
+	for _, p := range left {
+		p.drain()
+	}
+	s.runFor(5 * time.Second)
+	s.directory.outage()
+	s.expect(s.runUntil(4*time.Second, s.restart(left[8]).isLeased), "measured: nobody has invited it")
+}
+
+func TestAGatewayDropsWhatItRecalledOnceTheDirectoryAnswers(t *testing.T) {
+	s := withJuries(t, 1, 3)
+	old := s.gateway()
+	old.die(false)
+	s.processes[0].drain()
+	s.runFor(5 * time.Second)
+	s.after(4*time.Second, s.directory.outage())
+	gateway := s.restart(old)
+	s.runFor(7 * time.Second)
+	s.expect(len(gateway.owner.Peers()) == 8, "measured: it lists %d stages", len(gateway.owner.Peers()))
+}

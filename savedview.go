@@ -1,0 +1,129 @@
+package baton
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/jury"
+	"fernhollow.example/baton/internal/operate/control"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// This file keeps a gateway's view of the directory in its folder, so that the next one there can start in an outage.
+
+const (
+	saveEvery = 2 * time.Second
+	// recallAfter outlasts an election in the directory.
+	recallAfter = 2 * time.Second
+)
+
+type savedView struct {
+	Records  []directory.Record `json:"records"`
+	Controls control.Controls   `json:"controls"`
+}
+
+// viewFile returns "" if there is none. Gateways of several clusters may share a folder.
+func (g *Gateway) viewFile() string {
+	clerk, ok := g.process.config.Directory.(directory.Clerk)
+	if !ok || g.config.Folder == "" {
+		return ""
+	}
+	return filepath.Join(g.config.Folder, fmt.Sprintf("view-%.8x.json", sha256.Sum256([]byte(clerk.Location()))))
+}
+
+func (g *Gateway) keepSavingView() {
+	n, path := g.process.node, g.viewFile()
+	var saved []byte
+	for ticks := time.Tick(saveEvery); path != ""; {
+		view := savedView{Records: n.Listed()}
+		n.Inspect(func(clock.Time) { view.Controls = g.controls })
+		if text, _ := json.Marshal(view); !bytes.Equal(text, saved) { // plain fields cannot fail
+			draft := fmt.Sprintf("%s.%x", path, g.process.info.Series)
+			if err := replaceFile(path, draft, text); err != nil {
+				g.process.config.Logger.Warn("cannot save the view that a restart needs if the directory is away", "error", err)
+			}
+			saved = text
+		}
+		select {
+		case <-ticks:
+		case <-n.Context().Done():
+			return
+		}
+	}
+}
+
+func replaceFile(path, draft string, text []byte) error {
+	file, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(text)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, os.Remove(draft))
+	}
+	return os.Rename(draft, path)
+}
+
+// hostGuests does all that the gateway does for want of a directory, until it stops.
+func (g *Gateway) hostGuests() {
+	n := g.process.node
+	if clerk, ok := g.process.config.Directory.(directory.Clerk); ok {
+		defer time.AfterFunc(recallAfter, func() { g.recall(clerk.LeaseLength()) }).Stop()
+		n.InviteGuests(g.owner.Vacancies, func() { g.visit(n.Name(), n.Incarnation(), clerk.LeaseLength()) })
+	}
+}
+
+func (g *Gateway) visit(name string, incarnation uint64, lease time.Duration) {
+	// It fails if the directory has answered after all, or there are streams left.
+	_, _ = g.process.node.Visit(name, g.process.info.Encode(), jury.Invitation{Incarnation: incarnation, Lease: lease})
+}
+
+// recall starts a gateway that has not heard from the directory on the saved view. That counts once it can serve.
+func (g *Gateway) recall(lease time.Duration) {
+	p := &g.process
+	var view savedView
+	text, err := os.ReadFile(g.viewFile())
+	if err == nil {
+		err = json.Unmarshal(text, &view)
+	}
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			p.config.Logger.Warn("cannot read the saved view, so the gateway needs the directory to start", "error", err)
+		}
+		return
+	}
+	name := g.predecessor(view.Records)
+	records := slices.DeleteFunc(view.Records, func(r directory.Record) bool { return r.Name == name })
+	if len(records) == 0 || !p.node.Recall(records) {
+		return
+	}
+	p.node.Do(func(now clock.Time) { g.obey(view.Controls, now) })
+	g.visit(name, records[0].Epoch.Incarnation, lease)
+	if p.node.Until(p.node.Context(), func(now clock.Time) bool { return g.owner.Admits(now) == nil }) {
+		p.setVisiting()
+	}
+}
+
+// predecessor returns the name that the gateway probably had before it restarted.
+func (g *Gateway) predecessor(records []directory.Record) string {
+	if g.config.Index != AnyFree {
+		return roster.GatewayName(g.config.Index)
+	}
+	own := g.process.info
+	for _, record := range records {
+		if info, _ := roster.Decode(record); info.Role == roster.Gateway && info.Host == own.Host && info.URL == own.URL {
+			return record.Name
+		}
+	}
+	return roster.GatewayName(firstStray)
+}
