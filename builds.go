@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -56,7 +57,12 @@ func (p *process) guardWeights(ctx context.Context, spec model.Spec) error {
 	}
 	p.info.Program = program
 	p.config.Directory = weighedDirectory{p.config.Directory, p, p.info}
-	return checkWeights(ctx, p.config.Directory, p.info)
+	early, cancel := context.WithTimeout(ctx, recallAfter)
+	defer cancel()
+	if err := checkWeights(early, p.config.Directory, p.info); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return ctx.Err() // with no directory, gateways keep the builds apart
 }
 
 // checkWeights returns an error if a stage in the directory has the same spec as ours, and may have other weights.

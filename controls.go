@@ -20,6 +20,7 @@ func (g *Gateway) followControls(ctx context.Context) error {
 	known, setKnown := context.WithCancel(n.Context())
 	defer setKnown()
 	var serial int64
+	n.Inspect(func(clock.Time) { serial = g.controls.Serial }) // of a saved view
 	cordoned, announced := false, true
 	go control.Follow(n.Context(), store, g.process.config.Logger, func(controls control.Controls) {
 		defer setKnown()

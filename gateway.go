@@ -184,7 +184,7 @@ type Gateway struct {
 	controls control.Controls
 }
 
-// StartGateway returns once the gateway holds its name and knows the cluster. ctx bounds only that.
+// StartGateway returns once the gateway holds its name, or serves as a guest, and knows the cluster. ctx bounds only that.
 func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	config.Permit, config.MaxGenerations = cmp.Or(config.Permit, DefaultPermit), cmp.Or(config.MaxGenerations, DefaultMaxGenerations)
 	if err := config.validate(); err != nil {
@@ -206,7 +206,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		ClockStart: time.Duration(time.Now().UnixNano()) - clock.Now(),
 	})
 	p.juror = &node.JurorConfig{Host: p.config.Host, Zone: p.config.Zone, Folder: config.Folder}
-	p.info.Series = g.owner.Series()
+	p.info.Series, p.startDrain = g.owner.Series(), g.Drain
 	if err := p.listen(gatewayMachine{g.owner, g}, g.answer); err != nil {
 		return nil, err
 	}
@@ -215,20 +215,29 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		g.hooks.finish()
 		p.finish()
 	})
-	if err = g.watch(ctx); err == nil { // first, since it may have to answer for the jury of its name's last holder
-		err = p.claim(ctx, config.Index, roster.GatewayName)
+	go g.hostGuests()
+	if err := p.join(ctx, g.enter); err != nil {
+		g.Close()
+		return nil, err
+	}
+	g.awaitStages(ctx)
+	go g.publishOpinions()
+	return g, nil
+}
+
+func (g *Gateway) enter(ctx context.Context) error {
+	err := g.watch(ctx) // first, since it may have to answer for the jury of its name's last holder
+	if err == nil {
+		err = g.process.claim(ctx, g.config.Index, roster.GatewayName)
 	}
 	if err == nil {
 		err = g.followControls(ctx)
 	}
-	if err != nil {
-		g.Close()
-		return nil, err
+	if err == nil {
+		g.process.node.Do(func(now clock.Time) { g.owner.Apply(nil, now) }) // its share depends on its name
+		go g.keepSavingView()
 	}
-	p.node.Do(func(now clock.Time) { g.owner.Apply(nil, now) }) // its share depends on its name
-	g.awaitStages(ctx)
-	go g.publishOpinions()
-	return g, nil
+	return err
 }
 
 func (c GatewayConfig) validate() error {

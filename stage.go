@@ -99,7 +99,7 @@ func RunStage(ctx context.Context, config StageConfig) error {
 }
 
 // StartStage starts a stage beside whatever else the process does. It loads the engine, warms it up,
-// and returns once the stage holds its name, waiting for the name to be free. ctx bounds only that.
+// and returns once the stage holds its name, waiting for the name to be free, or serves as a guest. ctx bounds only that.
 func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	s := &Stage{}
 	p := &s.process
@@ -129,7 +129,12 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 		settings.Disk = s.store
 	}
 	s.holder = &worker{wake: make(chan struct{}, 1), Holder: holder.New(settings, schedule.New)}
+	info := p.info
+	p.startDrain = s.Drain
 	err = p.listen(s.holder, func(question node.Question) ([]byte, error) {
+		if question.Topic == node.TopicInvitation {
+			return s.acceptInvitation(config, info, question.Argument)
+		}
 		if question.Topic != node.TopicDrain {
 			return nil, fmt.Errorf("a stage knows nothing of %q", question.Topic)
 		}
@@ -155,7 +160,7 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	if config.Replace {
 		err = p.replace(ctx, config.Replica, name)
 	} else {
-		err = p.claim(ctx, config.Replica, name)
+		err = p.join(ctx, func(ctx context.Context) error { return p.claim(ctx, config.Replica, name) })
 	}
 	if err != nil {
 		s.Drain() // under a temporary name it may have work already

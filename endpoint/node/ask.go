@@ -115,7 +115,7 @@ func (n *Node) answer(wire transport.Conn, frame []byte, detach func()) {
 	}
 	switch {
 	case err != nil:
-	case question.Topic != TopicStatus && !n.addressed(question):
+	case question.Topic != TopicStatus && question.Topic != TopicInvitation && !n.addressed(question):
 		err = errors.New("another process is at this address")
 	case question.Topic == topicTunnel:
 		if err = n.serveTunnel(wire, detach); err == nil {

@@ -75,6 +75,9 @@ func (n *Node) followExits(lock *lifelock.Lock, lease time.Duration) {
 func (n *Node) Watch(ctx context.Context, prefix string, apply func([]directory.Change, clock.Time)) {
 	n.Inspect(func(clock.Time) { n.apply = apply })
 	n.config.Directory.Watch(ctx, prefix, func(changes []directory.Change) {
-		n.Do(func(now clock.Time) { n.court.Observe(changes, now) })
+		n.Do(func(now clock.Time) {
+			n.viewed = true
+			n.court.Observe(changes, now)
+		})
 	})
 }

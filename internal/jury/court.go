@@ -36,6 +36,7 @@ type Court struct {
 
 	juror  juror
 	docket docket
+	guests guests
 }
 
 // New returns a court, which needs Start.

@@ -63,6 +63,7 @@ func (d *docket) has(e *entry) bool { return d.entries[e.Name] == e }
 
 // Observe takes the changes that a watch reports, and passes them on to Config.Apply.
 func (c *Court) Observe(changes []directory.Change, now clock.Time) {
+	c.forgetRecalled(now)
 	for _, change := range changes {
 		c.sortChange(change, now)
 	}

@@ -25,6 +25,8 @@ type view struct {
 	// strangers are not listed, since they may have other weights than a stage that is.
 	strangers []stranger
 	cordoned  Places // may be nil
+	// vacated has the last holder that has left each name.
+	vacated map[string]link.Peer
 }
 
 // listing is one stage process: the owner's promises to it, and the policy's opinion of it.
@@ -139,6 +141,7 @@ func (s *Gateway) settleView(now clock.Time) {
 			l.Verdict = health.Gone
 			s.checks.noteDelisted(l, now)
 			delete(v.byInstance, l.Instance)
+			v.noteVacancy(l)
 			s.Forget(&l.peer, "its lease ended")
 			for _, b := range l.peer.Bindings() {
 				s.noteChange(b.Generation())
@@ -172,7 +175,7 @@ func (s *Gateway) list(record directory.Record, info roster.Info, now clock.Time
 	}
 	// A holder with two names goes by the public one, which is the shorter.
 	if l.names == 0 || len(record.Name) <= len(l.Name) {
-		l.peer.Address, l.Name = link.PeerOf(record), record.Name
+		l.peer.Address, l.Name, l.Replica = link.PeerOf(record), record.Name, info.Replica
 	}
 	l.names++
 	l.process = s.scope.Find(record.Name)
