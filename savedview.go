@@ -85,10 +85,12 @@ func (g *Gateway) hostGuests() {
 
 func (g *Gateway) visit(name string, incarnation uint64, lease time.Duration) {
 	// It fails if the directory has answered after all, or there are streams left.
-	_, _ = g.process.node.Visit(name, g.process.info.Encode(), jury.Invitation{Incarnation: incarnation, Lease: lease})
+	if _, err := g.process.node.Visit(name, g.process.info.Encode(), jury.Invitation{Incarnation: incarnation, Lease: lease}); err == nil {
+		g.process.setVisiting()
+	}
 }
 
-// recall starts a gateway that has not heard from the directory on the saved view. That counts once it can serve.
+// recall starts a gateway that has not heard from the directory on the saved view.
 func (g *Gateway) recall(lease time.Duration) {
 	p := &g.process
 	var view savedView
@@ -109,9 +111,6 @@ func (g *Gateway) recall(lease time.Duration) {
 	}
 	p.node.Do(func(now clock.Time) { g.obey(view.Controls, now) })
 	g.visit(name, records[0].Epoch.Incarnation, lease)
-	if p.node.Until(p.node.Context(), func(now clock.Time) bool { return g.owner.Admits(now) == nil }) {
-		p.setVisiting()
-	}
 }
 
 // predecessor returns the name that the gateway probably had before it restarted.

@@ -64,8 +64,12 @@ func (d *docket) has(e *entry) bool { return d.entries[e.Name] == e }
 // Observe takes the changes that a watch reports, and passes them on to Config.Apply.
 func (c *Court) Observe(changes []directory.Change, now clock.Time) {
 	c.forgetRecalled(now)
-	for _, change := range changes {
-		c.sortChange(change, now)
+	for _, forgotten := range []bool{true, false} { // so that a holder's new record ends all its old ones
+		for _, change := range changes {
+			if change.Forgotten == forgotten {
+				c.sortChange(change, now)
+			}
+		}
 	}
 	for _, change := range changes {
 		if !change.Gone {
@@ -169,8 +173,11 @@ func (c *Court) reviewDocket(now clock.Time) {
 		}
 	})
 	d.dueAt = clock.Never
+	late := c.DirectoryIsLate(now)
 	for _, e := range d.absent {
-		if now >= e.lookAt && d.has(e) {
+		if e.unlisted() && late { // the view stands still, and the gateway judges this holder as it does the rest
+			e.misses = 0
+		} else if now >= e.lookAt && d.has(e) {
 			c.look(e, connected[e.Instance], now)
 		}
 		if d.has(e) {

@@ -224,5 +224,8 @@ func (v *view) update(s *registry) []directory.Change {
 			v.told[name] = *l
 		}
 	}
+	if len(changes) > 0 && changes[0].Forgotten { // a real watch reports those last
+		slices.Reverse(changes)
+	}
 	return changes
 }

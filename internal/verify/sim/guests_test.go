@@ -137,3 +137,26 @@ func TestAGatewayDropsWhatItRecalledOnceTheDirectoryAnswers(t *testing.T) {
 	s.runFor(7 * time.Second)
 	s.expect(len(gateway.owner.Peers()) == 8, "measured: it lists %d stages", len(gateway.owner.Peers()))
 }
+
+func TestAGatewayThatIsCutOffKeepsItsGuests(t *testing.T) {
+	s := withJuries(t, 1, 1, replicas(1))
+	s.after(10*time.Second, s.directory.outage())
+	s.processes[1].die(false)
+	s.await("a guest", s.restart(s.processes[1]).isLeased)
+	s.runFor(time.Second)
+	s.after(3*time.Second, s.partFrom(s.streaming(10).stream.gateway))
+	s.awaitClients()
+	s.expect(!slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == record.Lost }), "measured: the guest lost its work")
+}
+
+// It has yet to release its temporary name, which it will not claim again.
+func TestAWipeJustAfterAMoveLeavesTheDirectoryOpen(t *testing.T) {
+	s := withJuries(t, 1, 1)
+	heir := s.startStage(0, 1, "", true)
+	s.await("its name", heir.hasItsName)
+	s.runFor(3 * retryEvery)
+	s.after(time.Second, raise(&s.gateway().view.stale, 1))
+	s.directory.wipe()
+	s.runFor(5 * time.Second)
+	s.expect(s.now >= s.directory.closedUntil && s.restarts == 0, "measured: the directory is still closed")
+}

@@ -86,6 +86,9 @@ var juryMutants = []policyMutant{
 	{"a saved view gives way to the directory's", "TestAGatewayDropsWhatItRecalledOnceTheDirectoryAnswers", []patch{
 		{"jury/docket.go", "c.forgetRecalled(now)", ""},
 	}},
+	{"a guest outlasts a short cut", "TestAGatewayThatIsCutOffKeepsItsGuests", []patch{
+		{"jury/docket.go", "e.unlisted() && late", "false && late"},
+	}},
 	{"every juror must find the directory", "TestADirectoryThatHasForgottenWaitsForTheFleet", []patch{
 		{"jury/jury.go", "len(union(r.Awaited, r.Done)) == len(r.Done)", "len(r.Done) > 0"},
 	}},
