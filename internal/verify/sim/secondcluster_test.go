@@ -47,7 +47,7 @@ func TestASecondClusterGetsNoWorkUntilTheFleetHasJoinedIt(t *testing.T) {
 	works := func() bool { return s.count(record.Bound, twin)+s.count(record.Bound, extra) > 0 }
 	s.runFor(2 * time.Second)
 	s.crowd(30, 50)
-	s.expect(!works(), "measured: a gateway uses both clusters")
+	s.expect(!works() && len(s.gateway().owner.Peers()) == 9, "measured: a gateway uses both clusters")
 	join()
 	s.runFor(2 * time.Second)
 	s.expect(len(s.gateway().owner.Peers()) == 11, "measured: the newcomers are still kept out")
