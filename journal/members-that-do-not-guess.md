@@ -69,3 +69,14 @@ These are estimates from reading the code.
 | Keeping names when most members restart, so that a member with no leader never resumes | `screen.go`, `revive.go`, `witness.go`, `notes.go`, `store.go`, `planRevival`, the lift of epochs and, if a restart always joins, `database.go` | About 800 |
 
 So the automatic wipe is a small part. The weight is in trusting a disk with no leader to ask. Giving that up would also end the assumption about snapshots, but it needs holders that keep their work through a wipe.
+
+## The automatic wipe is gone
+
+Members now found a directory only if none of them remembers one that it has served in. Otherwise they wait for `baton member reset`. `isStrandedLearner`, `isStrandedByStrays`, `takesForStray`, `feignsQuorum`, `whyStopped` and `Strays` went. The package is only about 30 lines shorter, for these reasons.
+
+- **A first start can be interrupted.** One member is always marked as a voter before the other, and a crash in between must need no command. So members still count who may have data, and start again if none has served. A founder now serves only once a quorum has the mark.
+- **Resetting each member in turn could break the new directory,** since the first reset already lets the members found it. A member that serves now ignores the order.
+- **A member that has a leader and no quorum said nothing.** The wipe had always ended that state. It now names the command.
+- **Giving a cluster its first key** changes the members' URLs, and relied on the wipe. Such a folder now counts as having no record.
+
+The other two rows of the table above stay. Without the first, growing from one member could need a command. Without the second, a restart of most members would forget every name, and the names would then be reserved until the gateways had all been heard.

@@ -17,7 +17,7 @@ There are three such tickets, for rounds that start after 0, 15 and 45 s, so a w
 
 **Cost.** After a try that did not help, the next comes in 15 s, not 5.
 
-**What is left.** If the operator has compacted to the last revision, there are no tickets. If other users keep deleting keys, there are always new ones. Processes that look before the first has finished then each defragment once. A test first demanded one there too, and passed by luck until a busy machine gave two. It is now the known issue `compacted-etcd-is-defragmented-again`.
+**What is left.** If the operator has compacted to the last revision, there are no tickets. If other users keep deleting keys, there are always new ones. Processes that look before the first has finished then each defragment once. A test first demanded one there too, and passed by luck until a busy machine gave two. The first of these is now fixed: a process raises the NOSPACE alarm once more, for a made-up member, and goes on only if it sees no rival's. Turning the real alarm off would be no ticket, since the next write raises it again, and creating a role would touch the operator's authentication. The second case remains.
 
 ## A learner
 

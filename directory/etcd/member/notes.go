@@ -29,6 +29,7 @@ type notes struct {
 	File fileID `json:"file"`
 	Sum  uint64 `json:"sum"` // of the fields above, so that release 4184008 can check it too
 	// Changed stands in for File on a file system that numbers its inodes anew at each mount.
+	// There, as on some FUSE mounts, a change of owner or a flush of over 0.5 s makes the folder count as a copy.
 	Changed changeTimes `json:"changed,omitzero"`
 
 	copied bool // as in standing

@@ -106,7 +106,8 @@ func TestAProcessWithNoLeaseIsNoHolder(t *testing.T) {
 	s := newScript(t, replicas(1))
 	c := s.streaming(20)
 	last := s.at(c, 2)
-	s.crash(s.at(c, 0), betweenTurns, false, false)()
+	s.crash(s.at(c, 0), betweenTurns, false, false)
+	s.rival(s.at(c, 0)) // at a new address, or it would serve as a guest
 	s.after(healTime, s.directory.outage())
 	s.runFor(time.Second)
 	last.engine.hangsNext = true

@@ -1,0 +1,39 @@
+# Starting with no directory, and meeting a second one
+
+## Problem
+
+[Juries](jury.md) kept running processes alive through an outage, but no process could start in one. So for up to six hours a fleet could only shrink. And when members all started empty beside a cut-off fleet, real processes ran 8 steps twice as the two met.
+
+## Guests
+
+A guest makes up a name that has its instance in it. Nobody else can get that name, so the guest extends its own lease. Its real claim stays under way, and ends the visit. No rule about a real name changed, so neither did the model.
+
+| Question | Chosen | What lost, by argument |
+| --- | --- | --- |
+| When does a stage become a guest? | When a gateway with no directory invites it | A timer makes a guest of every stage that starts before its directory, or has a wrong `--directory` |
+| How is it found? | Gateways call at the addresses of the stages that they have lost, 16 a second at most | Calling at every address has 200 gateways dial 2,000 stages. A record in a link's refusal misses stages that left before the outage |
+| When does a stage whose lease has lapsed start anew? | When it is invited and has no work | Starting anew after one lease drops state that a renewal would have kept |
+| How does a gateway start? | From the view and cordons that it saves every 2 s | Other gateways could send theirs, but a lone gateway has none |
+| And one whose lease has lapsed? | After 30 s, when none of its streams is left | Sooner would cost an idle fleet its cached prefixes in a short blackout |
+
+With real processes on a busy host, in one run, a killed stage was ready again after 1.1 s and a gateway after 3.1 s. A stream through both went on while the members were reset and both took their names.
+
+## A second cluster
+
+A gateway used to drop a holder as soon as it saw another under the same name. It now holds back the records of a new incarnation's strangers for as long as it keeps any holder from the old one. The old holder claims a guest's name, and keeps its work. It has about one lease for that, since jurors still stop vouching once they see a successor.
+
+## A new name keeps its connections
+
+Proofs are for one name, so every session used to hang up and greet again. After a wipe the whole fleet did that within a second. In one run a gateway then began to rebuild a stream on a spare, though its holder was well and went on. That the handshakes made the holder late is likely, but was not shown. The greeting is now repeated on the same connection. In the simulator, with 12 processes and 10 ms of latency, a wipe made 80 new connections and a wait of 117 ms before, and none and 74 ms now.
+
+## What went wrong
+
+- **A gateway that was cut off dropped a healthy guest** after 600 ms with no proof, and a step ran twice. While the directory is away, guests are now judged like any other stage.
+- **A wiped directory stayed closed.** A holder had two names, and the gateway waited for it to claim both again. The simulator had missed that, since it reported forgotten names first and the real watch reports them last. It now has the real order.
+- **A gateway counted as started only once it could serve,** so `baton start` hung if a stage was down too.
+
+## What is left
+
+- A process at a new address, or a gateway with no saved view, waits for the directory.
+- A restarted gateway is in nobody's jury. If most restart, every lease lapses, and stages serve again as guests once their work has ended.
+- Until the directory returns, `baton status` shows a guest under its predecessor's name, and other gateways do not know of a guest gateway.
