@@ -72,7 +72,7 @@ So the automatic wipe is a small part. The weight is in trusting a disk with no 
 
 ## The automatic wipe is gone
 
-Members now found a directory only if none of them remembers one that it has served in. Otherwise they wait for `baton member reset`. `isStrandedLearner`, `isStrandedByStrays`, `takesForStray`, `feignsQuorum`, `whyStopped` and `Strays` went. The package is only about 30 lines shorter, for these reasons.
+Members now found a directory only if none of them remembers one that it has served in. Otherwise they wait for `baton member reset`. `isStrandedLearner`, `isStrandedByStrays`, `takesForStray`, `feignsQuorum`, `whyStopped` and `Strays` went. The package is only about 20 lines shorter, for these reasons.
 
 - **A first start can be interrupted.** One member is always marked as a voter before the other, and a crash in between must need no command. So members still count who may have data, and start again if none has served. A founder now serves only once a quorum has the mark.
 - **Resetting each member in turn could break the new directory,** since the first reset already lets the members found it. A member that serves now ignores the order.
