@@ -45,3 +45,9 @@ func Unread(uintptr) bool { return false }
 
 // Unanswered is known only on Linux.
 func Unanswered(uintptr) time.Duration { return 0 }
+
+// LimitUnsent works only on Linux.
+func LimitUnsent(uintptr, int) {}
+
+// RoundTrip is known only on Linux.
+func RoundTrip(uintptr) time.Duration { return 0 }
