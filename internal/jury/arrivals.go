@@ -3,6 +3,7 @@ package jury
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
@@ -51,4 +52,12 @@ func (d *docket) isOfFleet(change directory.Change) bool {
 // keepsForgotten reports whether the gateway uses a holder that has yet to join an incarnation.
 func (d *docket) keepsForgotten(incarnation uint64) bool {
 	return slices.ContainsFunc(d.absent, func(e *entry) bool { return e.Epoch.Incarnation != incarnation && e.shown && d.has(e) })
+}
+
+// repeatExitsFor takes a name that is listed. A guest's may mean that the directory is closed, and
+// empty members ignore a report of exits that comes before that. The wait lets many guests share one report.
+func (j *juror) repeatExitsFor(name string, now clock.Time) {
+	if RealName(name) != name && len(j.exited) > 0 && j.exitsDueAt == clock.Never {
+		j.exitsDueAt = now + time.Second
+	}
 }

@@ -109,6 +109,7 @@ func (c *Court) enter(change directory.Change, now clock.Time) {
 		d.entries[change.Name] = &entry{Record: change.Record, shown: true}
 		d.passed = append(d.passed, change)
 		c.noteListed(change.Record)
+		c.juror.repeatExitsFor(change.Name, now)
 	}
 }
 

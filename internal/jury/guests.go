@@ -133,8 +133,6 @@ func (c *Court) forgetRecalled(now clock.Time) {
 		c.enter(directory.Change{Record: e.Record, Gone: true, Forgotten: connected[e.Instance]}, now)
 	}
 	c.guests.recalled = nil
-	// Empty members ignore a report of exits until another gateway has closed their directory.
-	c.juror.exitsDueAt = max(c.juror.exitsDueAt, now+directory.DefaultLease)
 }
 
 // Listed returns the records that are worth saving for Recall.

@@ -89,6 +89,9 @@ var juryMutants = []policyMutant{
 	{"a guest outlasts a short cut", "TestAGatewayThatIsCutOffKeepsItsGuests", []patch{
 		{"jury/docket.go", "e.unlisted() && late", "false && late"},
 	}},
+	{"reporting exits again", "TestAJurorThatExitedInAWipeKeepsNoNameReserved", []patch{
+		{"jury/docket.go", "c.juror.repeatExitsFor(change.Name, now)", ""},
+	}},
 	{"every juror must find the directory", "TestADirectoryThatHasForgottenWaitsForTheFleet", []patch{
 		{"jury/jury.go", "len(union(r.Awaited, r.Done)) == len(r.Done)", "len(r.Done) > 0"},
 	}},

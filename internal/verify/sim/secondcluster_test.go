@@ -70,3 +70,17 @@ func TestANewEpochCostsNoConnection(t *testing.T) {
 	measured(t, "%d connections were made again, and the longest wait was %v", reconnects()-before, wait)
 	s.expect(reconnects() == before, "sessions hung up")
 }
+
+// Its successor reports its exit first, while the empty members do not yet know that they should wait for it.
+func TestAJurorThatExitedInAWipeKeepsNoNameReserved(t *testing.T) {
+	s := withJuries(t, 1, 3)
+	old, stage := s.liveGateways(), s.processes[0]
+	s.after(6*time.Second, forAll(old, func(p *process) func() { return loseDirectory(s.world, p) }))
+	s.directory.startEmpty()
+	old[0].die(false)
+	s.restart(old[0])
+	s.runFor(10 * time.Second)
+	stage.die(false)
+	s.expect(s.runUntil(3*s.lease, s.rival(stage).hasItsName), "measured: the directory is still closed")
+	s.expectOneHolder()
+}
