@@ -33,11 +33,8 @@ That is 1.21 times the limit. A first prompt also pays for calls that grow from 
 
 ## Copies between long calls
 
-**This was built, and is not in use.** It is whole in 41207fe8. There seed 154 of the simulator's bad requests fails an innocent request
-beside two bad ones: 1 of 3,000 seeds, against none without the change. Whether it only shifts the timing was not found out.
-
-An export gets the engine only between two calls, and it is usually one message of 64 KiB. A standby behind 100 ms calls so gets 80 positions a
-second. With the change, an export has what the rate allows in four calls, and goes out in pieces of 64 KiB while the next calls run. Imports and a
+An export gets the engine only between two calls, and it was one message of 64 KiB. A standby behind 100 ms calls so got 80 positions a
+second. An export now has what the rate allows in four calls, and goes out in pieces of 64 KiB while the next calls run. Imports and a
 standby's credit grow likewise. Simulated, 2 s after a first token the standby has 1,797 of 2,048 positions, against 266.
 
 | Tried | Result | Kept |
@@ -73,7 +70,7 @@ The price is that a short-lived chunk now reaches the disk, and that the store c
 
 ## `real-bytes` misses its goals
 
-These are single quiet runs on two seeds, in ms. All but the first have the larger exports, as did the runs of `peak` and the quiet first tokens. Larger calls make running streams wait, so one row gives prompts half of a call's fixed cost in place of all.
+These are single quiet runs on two seeds, in ms. Larger calls make running streams wait, so one row gives prompts half of a call's fixed cost in place of all.
 
 | | First token, p50 | p99 | Extra wait, p50 | p99 | Kill | Freeze | Move |
 | --- | --: | --: | --: | --: | --: | --: | --: |

@@ -87,17 +87,9 @@ func (h *Holder) startCopy(b *binding, f *feed, most int) {
 	if b.notes != nil {
 		end = min(end, max(f.Next(), b.firstToken())+maxNotesPerCopy)
 	}
-	if !f.closed && !b.stateless && end > f.Next() && (b.yielding || h.mayCopy(f.Link)) {
+	if !f.closed && !b.stateless && end > f.Next() && (b.yielding || h.claimLink(Export{b, f})) {
 		f.exporting = true
 		h.addTransfer(transfer{from: b, feed: f, start: f.Next(), count: end - f.Next(), all: end == copyable})
-	}
-}
-
-func (h *Holder) finishCopy(t *transfer, now clock.Time) {
-	t.feed.exporting, t.from.copiedAt = false, now
-	if !t.feed.closed {
-		h.sendCopy(t.from, t.feed, t.count, t.bytes, t.all)
-		h.pump(t.from)
 	}
 }
 

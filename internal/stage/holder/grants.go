@@ -12,7 +12,10 @@ import (
 // the receiver's scheduler says so.
 
 // copyWindow is the bytes of copies that a link has carried, and that have not been granted again.
-type copyWindow struct{ sent, received int }
+type copyWindow struct {
+	sent, received int
+	waiting        []Export // for the link to take more
+}
 
 func (h *Holder) windowOf(s *link.Session) *copyWindow {
 	if h.copyWindows[s] == nil {
@@ -25,7 +28,9 @@ func (h *Holder) windowOf(s *link.Session) *copyWindow {
 func (h *Holder) halfWindow() int { return max(h.config.Window/4, 1) }
 
 // mayCopy reports whether a link's window is open. One piece may then overrun it.
-func (h *Holder) mayCopy(s *link.Session) bool { return h.windowOf(s).sent < 2*h.halfWindow() }
+func (h *Holder) mayCopy(s *link.Session) bool {
+	return h.windowOf(s).sent < 2*h.halfWindow()
+}
 
 // received counts a copy, wanted or not, and offers a grant once half of the window is used.
 func (h *Holder) received(s *link.Session, bytes int, exposed time.Duration, now clock.Time) {
@@ -39,9 +44,34 @@ func (h *Holder) received(s *link.Session, bytes int, exposed time.Duration, now
 
 func (h *Holder) takeGrant(s *link.Session, bytes int, now clock.Time) {
 	h.scheduler.Queued(s.Queueing(), h.reports.exposed, now)
-	wasOpen := h.mayCopy(s)
 	h.windowOf(s).sent -= bytes
-	if !wasOpen {
-		h.EachCopy(s, 0, func(e Export) { h.offerCopy(e.from, e.feed) })
+	h.offerCopiesOn(s)
+}
+
+func (h *Holder) takesExports(s *link.Session) bool { return h.mayCopy(s) && !h.isSending(s) }
+
+// claimLink reports whether a copy may be exported now. If not, it will be offered again.
+func (h *Holder) claimLink(e Export) bool {
+	if h.takesExports(e.feed.Link) {
+		return true
+	}
+	if w := h.windowOf(e.feed.Link); !e.feed.awaitsLink {
+		e.feed.awaitsLink, w.waiting = true, append(w.waiting, e)
+	}
+	return false
+}
+
+// offerCopiesOn offers the copies that have waited for a link, if that takes more.
+func (h *Holder) offerCopiesOn(s *link.Session) {
+	w := h.copyWindows[s]
+	if w == nil || !h.takesExports(s) {
+		return
+	}
+	waiting := w.waiting
+	w.waiting = nil
+	for _, e := range waiting {
+		if e.feed.awaitsLink = false; !e.feed.closed {
+			h.offerCopy(e.from, e.feed)
+		}
 	}
 }

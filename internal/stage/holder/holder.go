@@ -140,6 +140,7 @@ type Holder struct {
 	reports   reports
 	cpu       cpuMeter
 
+	outgoing    outgoing
 	copyWindows map[*link.Session]*copyWindow
 	unheard     map[*link.Session]clock.Time // see checkLinks
 }
@@ -338,6 +339,7 @@ func (h *Holder) Tick(now clock.Time) {
 	h.tendRefills(now)
 	h.grantMemory(now)
 	h.moveCache(now)
+	h.tendExports(now)
 	h.tendIdleTurns(now)
 	h.scheduler.Tick(now)
 	h.store.Tick(now)

@@ -39,7 +39,9 @@ func (h *Holder) connect(b *binding, now clock.Time) {
 // window is how many positions a binding's source may send ahead of what it has dealt with.
 func (h *Holder) window(b *binding) int {
 	if b.role == wire.Copying {
-		return max(4*h.config.Window/h.copyBytes, 4)
+		// Its source exports for about a quarter of a call at a time. A holder of standbys alone has made no call yet.
+		exports := max(h.costs.Run.Of(0), h.config.WarmUpCall) / ByteTime
+		return max(max(4*h.config.Window, min(int(exports), int(h.buffers())))/h.copyBytes, 4)
 	}
 	window := h.leastWindow()
 	if twoCalls := 2 * h.sliceSize(); twoCalls > window { // the next arrives while one runs

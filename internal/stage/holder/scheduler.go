@@ -171,6 +171,9 @@ func (e Export) View() ExportView {
 	}
 }
 
+// IsCopy tells a copy from a save.
+func (e Export) IsCopy() bool { return e.feed != nil }
+
 // Mark points to a byte that stays with the export, for the scheduler's own use.
 func (e Export) Mark() *uint8 {
 	if e.feed != nil {

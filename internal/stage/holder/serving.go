@@ -25,18 +25,19 @@ var errTooManyEarly = errors.New("too many subscriptions to bindings that do not
 // feed is one reader of a binding's log.
 type feed struct {
 	flow.Feed
-	consumed  wire.Mark    // what the reader had before; zero once the log has matched it
-	has       int          // see wire.Subscribe
-	secured   int          // see wire.Secured
-	told      int          // the standby's length when its owner was last told
-	doubts    trust.Doubts // that a copying reader has been told
-	copying   bool
-	compares  bool  // a copying reader is owed a checksum; see wire.Subscribe
-	caughtUp  bool  // a copying reader has been told that it had everything
-	catchUp   bool  // the reader is about to take over
-	exporting bool  // a transfer for it is running
-	mark      uint8 // see Export.Mark
-	closed    bool
+	consumed   wire.Mark    // what the reader had before; zero once the log has matched it
+	has        int          // see wire.Subscribe
+	secured    int          // see wire.Secured
+	told       int          // the standby's length when its owner was last told
+	doubts     trust.Doubts // that a copying reader has been told
+	copying    bool
+	compares   bool  // a copying reader is owed a checksum; see wire.Subscribe
+	caughtUp   bool  // a copying reader has been told that it had everything
+	catchUp    bool  // the reader is about to take over
+	exporting  bool  // a transfer for it is running, or being sent
+	awaitsLink bool  // in copyWindow.waiting
+	mark       uint8 // see Export.Mark
+	closed     bool
 }
 
 func (h *Holder) subscribe(s *link.Session, m *wire.Subscribe, now clock.Time) error {

@@ -25,7 +25,8 @@ type transfer struct {
 	feed         *feed
 	start, count int
 	bytes        []byte
-	all          bool // the source had no more when the transfer began
+	lent         *[]byte // holds bytes, unless the job does
+	all          bool    // the source had no more when the transfer began
 	err          error
 }
 
@@ -55,7 +56,11 @@ func lastInSum(bytes []byte) uint32 {
 
 // addTransfer gives a transfer its buffer, pins its bindings and adds it to the job.
 func (h *Holder) addTransfer(t transfer) []byte {
-	t.bytes = h.job.space(t.count * h.copyBytes)
+	if t.feed != nil && t.count > h.PieceSize() {
+		h.outgoing.lend(&t, t.count*h.copyBytes)
+	} else {
+		t.bytes = h.job.space(t.count * h.copyBytes)
+	}
 	h.job.transferred += t.count
 	b := t.binding()
 	b.pins++
@@ -130,5 +135,6 @@ func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 		}
 		h.unpin(t.to)
 	}
+	h.outgoing.takeBack(t)
 	h.unpin(t.binding())
 }

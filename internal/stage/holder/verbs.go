@@ -13,7 +13,7 @@ import (
 // A job is open only during Fill, under a live lease. The verbs that add to it go by the time at
 // which it was opened, and return how many positions they have added.
 
-// MaxTransferBytes keeps a copy within one message.
+// MaxTransferBytes is the most state in one message.
 const MaxTransferBytes = 2 << 20
 
 // AddSteps adds up to some of a binding's positions to the job, if its work is of the kind that the
@@ -70,7 +70,7 @@ func (h *Holder) AddExport(e Export, most int) int {
 	switch {
 	case !h.job.open:
 	case e.feed != nil && !e.feed.exporting:
-		h.startCopy(b, e.feed, h.transferSize(most))
+		h.startCopy(b, e.feed, h.exportSize(h.transferSize(most)))
 	case e.feed == nil && b.saving != nil && !b.saving.running && b.saving.next < b.saving.end:
 		h.startSave(b, h.transferSize(most), h.job.startedAt)
 	}
@@ -119,5 +119,5 @@ func (h *Holder) take(b *binding, work Work) bool {
 }
 
 func (h *Holder) transferSize(positions int) int {
-	return max(min(positions, MaxTransferBytes/h.copyBytes), 1)
+	return max(min(positions, max(MaxTransferBytes, int(h.buffers()/2))/h.copyBytes), 1)
 }

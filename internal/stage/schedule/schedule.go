@@ -71,6 +71,7 @@ type job struct {
 	lane                         pace.Lane // of a background job
 
 	transfers, transferred int
+	unsent                 int // positions of those that go out later, in pieces
 	transferTime           time.Duration
 	transferCost           *costModel // nil if they are not all of one kind
 }
@@ -122,7 +123,7 @@ func (s *scheduler) needsOwnJob(now clock.Time) bool {
 }
 
 func (s *scheduler) Deadline(now clock.Time) clock.Time {
-	deadline := min(s.grantAt(), s.unpauseAt())
+	deadline := min(s.grantAt(), s.pieceAt(), s.unpauseAt())
 	for _, at := range [...]clock.Time{s.backgroundAt(), s.promptsAt()} {
 		if at > now {
 			deadline = min(at, deadline)

@@ -20,6 +20,8 @@ const (
 	// pieceTime is how long a transfer may take, unless its fixed cost is more. If the engine turns slow, it
 	// still ends before it counts as stuck, so tokens go on while the rest is copied.
 	pieceTime = 10 * time.Millisecond
+	// An export has what the rate allows in exportCalls calls of the engine. Its link takes no other meanwhile.
+	exportCalls = 4
 	// unknownTransfer stands for the time of a kind of transfer that has never been made. It fills a job.
 	unknownTransfer = time.Hour
 )
@@ -70,7 +72,11 @@ func (g *background) backgroundAt() clock.Time {
 
 // grantAt is when the next grant is due. A holder takes no copies while streams wait for its rebuilds.
 func (s *scheduler) grantAt() clock.Time {
-	return s.freeAt(pace.Receiving, s.grants.Len() > 0 && !s.job.rebuilds && (s.rebuilds.Len() == 0 || isResumedPrompt(new(s.rebuilds.First().View()))))
+	return s.freeAt(pace.Receiving, s.grants.Len() > 0 && !s.isRepairing())
+}
+
+func (s *scheduler) isRepairing() bool {
+	return s.job.rebuilds || s.rebuilds.Len() > 0 && !isResumedPrompt(new(s.rebuilds.First().View()))
 }
 
 // grantWait is as in wire.Report.
@@ -86,11 +92,22 @@ func (s *scheduler) Tick(now clock.Time) {
 	for s.grantAt() <= now {
 		s.rate.Spend(pace.Receiving, s.holder.Grant(s.grants.Pop().link), 0, now)
 	}
+	for s.pieceAt() <= now {
+		s.rate.Spend(pace.Sending, s.holder.SendPiece(now), 0, now)
+	}
 }
+
+// pieceAt is when the next piece of a large export is due. Repairs go first, as they do before a small one.
+func (s *scheduler) pieceAt() clock.Time {
+	return s.freeAt(pace.Sending, s.holder.HasPiece() && !s.isRepairing())
+}
+
+// bytesIn is what the rate allows in some time.
+func (s *scheduler) bytesIn(d time.Duration) int { return int(s.rate.BytesPerSecond() * d.Seconds()) }
 
 // QueueExport queues a save, or a copy whose standby has fallen far enough behind.
 func (s *scheduler) QueueExport(e holder.Export) {
-	v, piece := e.View(), s.transferLimit(&s.export)
+	v, piece := e.View(), s.transferLimit(&s.export, true)
 	if v.PromptLeft > 1 {
 		v.Lag = max(v.Lag, int(promptCopyTime/max(s.sizes.bulk, 1)))
 	}
@@ -188,8 +205,16 @@ func (s *scheduler) fillExports(least uint8) {
 		}
 		if *e.Mark() == rank {
 			*e.Mark() = notQueued
-			s.countTransfer(&s.export, s.holder.AddExport(e, s.transferLimit(&s.export)))
+			s.addExport(e, rank < awaitedRank)
 		}
+	}
+}
+
+func (s *scheduler) addExport(e holder.Export, paced bool) {
+	count := s.holder.AddExport(e, s.transferLimit(&s.export, paced))
+	s.countTransfer(&s.export, count)
+	if e.IsCopy() {
+		s.job.unsent += max(count-s.holder.PieceSize(), 0)
 	}
 }
 
@@ -200,18 +225,21 @@ func (s *scheduler) addImport(b *holder.Binding, putOff bool) {
 		s.holder.Requeue(b)
 		return
 	}
-	count := s.holder.AddImport(b, s.transferLimit(&s.load))
+	count := s.holder.AddImport(b, s.transferLimit(&s.load, putOff))
 	s.countTransfer(&s.load, count)
 	s.job.rebuilds = s.job.rebuilds || count > 0 && !putOff
 }
 
 // transferLimit is the most positions in one export or import.
-func (s *scheduler) transferLimit(cost *costModel) int {
-	call := cost.call()
-	if s.backlog.exposed > pace.MuchExposed { // a copy may get only one piece between two long calls
-		call = max(call, s.run.call()/4)
+func (s *scheduler) transferLimit(cost *costModel, paced bool) int {
+	betweenCalls := 0
+	if s.sizes.mixed { // otherwise calls are short, and the next chance comes soon
+		betweenCalls = int(s.run.call() / 4 / holder.ByteTime)
 	}
-	most := min(max(s.window/8, int(call/holder.ByteTime)), holder.MaxTransferBytes) / s.copyBytes
+	if paced {
+		betweenCalls = min(betweenCalls, s.bytesIn(exportCalls*s.run.call()))
+	}
+	most := max(s.window/8, min(int(cost.call()/holder.ByteTime), holder.MaxTransferBytes), betweenCalls) / s.copyBytes
 	least := 2
 	if cost == &s.load {
 		least = wire.ChunkPositions(s.spec)
@@ -252,6 +280,6 @@ func (s *scheduler) finishTransfers(job *job, took time.Duration, failed bool, n
 		s.shareCosts()
 	}
 	if job.background {
-		s.rate.Spend(job.lane, job.transferred*s.copyBytes, took, now) // so prompts get the engine in between
+		s.rate.Spend(job.lane, (job.transferred-job.unsent)*s.copyBytes, took, now) // so prompts get the engine in between
 	}
 }

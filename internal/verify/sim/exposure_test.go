@@ -322,7 +322,7 @@ func TestAStandbyThatCannotBeReplacedHoldsNoDrainOpen(t *testing.T) {
 func TestASlowCopyHoldsADrainOpenOnlySoLong(t *testing.T) {
 	t.Parallel()
 	for exportPace, want := range map[time.Duration]time.Duration{75 * time.Millisecond: 15 * time.Second, 50 * time.Millisecond: 4 * time.Minute} {
-		s := costly(t, replicas(3), func(s *setup) { s.stages, s.stateBytes, s.keepTurns, s.window = 1, 16384, 0, 8192 })
+		s := costly(t, replicas(3), func(s *setup) { s.stages, s.stateBytes, s.keepTurns, s.window, s.disks = 1, 16384, 0, 8192, false }) // so no second copy
 		c := s.request(longHistory, 5500)
 		s.awaitTokens(c, 50)
 		leaving, engine := s.spareOf(c, 0), &s.at(c, 0).engine

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/stage/holder"
 )
 
@@ -24,5 +25,23 @@ func TestALongPromptFillsADevicesCalls(t *testing.T) {
 	took, perfect := s.now-began, (4+3)*(s.device.callCost+2048*s.cost)
 	measured(t, "the first token takes %v, and %v in a perfect pipeline", took, perfect)
 	s.expect(took < perfect*12/10, "want at most a fifth more")
+	s.finish()
+}
+
+// Tokens keep the engine in calls, so an export gets it only ten times a second.
+func TestACopyKeepsUpBetweenLongCalls(t *testing.T) {
+	t.Parallel()
+	const prompt = 2048
+	s := newScript(t, replicas(2), largeModel, standbys, func(s *setup) { s.stages, s.stateBytes = 1, 8<<10 })
+	c := s.request(prompt, 100)
+	s.awaitTokens(c, 30)
+	copied := 0
+	for _, e := range s.record {
+		if e.Kind == record.Copied {
+			copied += e.Count
+		}
+	}
+	measured(t, "3 s after the first token, the standby has %d positions", copied)
+	s.expect(copied >= prompt, "want the whole prompt")
 	s.finish()
 }

@@ -1,0 +1,125 @@
+package holder
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// This file sends what has been exported for a standby. An export gets the engine only between two calls, so it
+// may have to be large. A link should get little at a time, so the export goes out in pieces, beside the next calls.
+
+// outgoing is the exports that are not wholly sent, the oldest first.
+type outgoing struct {
+	exports []transfer
+	bytes   int64 // of those, and of the exports in the job. It is at most Holder.buffers and a piece for each.
+	piece   []byte
+}
+
+// exportBuffers[n] holds buffers of 1<<n bytes.
+var exportBuffers [bits.UintSize]sync.Pool
+
+// exportSize is how many of some positions a copy has the memory to export at once.
+func (h *Holder) exportSize(positions int) int {
+	return min(positions, max(int(h.buffers()-h.outgoing.bytes)/h.copyBytes, h.PieceSize()))
+}
+
+// PieceSize is the most positions of a copy in one message.
+func (h *Holder) PieceSize() int { return max(h.config.Window/8/h.copyBytes, 1) }
+
+// lend gives a transfer a buffer that outlasts its job.
+func (o *outgoing) lend(t *transfer, size int) {
+	class := bits.Len(uint(size - 1))
+	if t.lent, _ = exportBuffers[class].Get().(*[]byte); t.lent == nil {
+		t.lent = new(make([]byte, 1<<class))
+	}
+	t.bytes, o.bytes = (*t.lent)[:size:size], o.bytes+int64(size)
+}
+
+func (o *outgoing) takeBack(t *transfer) {
+	if t.lent != nil {
+		exportBuffers[bits.Len(uint(len(*t.lent)-1))].Put(t.lent)
+		o.bytes -= int64(len(t.bytes))
+		t.lent, t.bytes = nil, nil
+	}
+}
+
+// finishCopy sends the first piece of an export, for which the scheduler has paid already.
+func (h *Holder) finishCopy(t *transfer, now clock.Time) {
+	if t.feed.closed {
+		return
+	}
+	if h.sendPiece(t, now); t.left() > 0 {
+		if t.lent == nil {
+			inScratch := t.bytes
+			h.outgoing.lend(t, len(inScratch))
+			copy(t.bytes, inScratch)
+		}
+		h.outgoing.exports = append(h.outgoing.exports, *t)
+		t.lent = nil
+	}
+}
+
+// left is the positions of an export that have yet to be sent.
+func (t *transfer) left() int { return t.start + t.count - t.feed.Next() }
+
+// sendPiece returns the bytes that it has sent.
+func (h *Holder) sendPiece(t *transfer, now clock.Time) int {
+	b, f := t.from, t.feed
+	count := min(t.left(), h.PieceSize())
+	payload, last := t.bytes, count == t.left()
+	if count < t.count {
+		h.outgoing.piece = slices.Grow(h.outgoing.piece[:0], count*h.copyBytes)
+		payload = h.outgoing.piece[:count*h.copyBytes]
+		h.copyPositions(payload, 0, t.bytes, f.Next()-t.start, count)
+	}
+	h.sendCopy(b, f, count, payload, t.all && last)
+	f.exporting, b.copiedAt = !last, now
+	h.pump(b)
+	return len(payload)
+}
+
+// isSending reports whether a link has yet to take all that was exported for it.
+func (h *Holder) isSending(s *link.Session) bool {
+	return slices.ContainsFunc(h.outgoing.exports, func(t transfer) bool { return t.feed.Link == s })
+}
+
+// nextPiece returns the index of an export whose link can take a piece, or -1.
+func (h *Holder) nextPiece() int {
+	return slices.IndexFunc(h.outgoing.exports, func(t transfer) bool {
+		return !t.feed.closed && h.mayCopy(t.feed.Link)
+	})
+}
+
+// HasPiece reports whether SendPiece would send one.
+func (h *Holder) HasPiece() bool { return h.nextPiece() >= 0 }
+
+// SendPiece sends a further piece of some export, and returns its bytes. It needs no open job.
+func (h *Holder) SendPiece(now clock.Time) (bytes int) {
+	if i := h.nextPiece(); i >= 0 {
+		bytes = h.sendPiece(&h.outgoing.exports[i], now)
+		h.tendExports(now)
+	}
+	return bytes
+}
+
+// tendExports sends at once those that a stream waits for, and forgets those that are over.
+func (h *Holder) tendExports(now clock.Time) {
+	o := &h.outgoing
+	for i := 0; i < len(o.exports); {
+		t := o.exports[i]
+		for !t.feed.closed && t.from.yielding && t.left() > 0 {
+			h.sendPiece(&t, now)
+		}
+		if !t.feed.closed && t.left() > 0 {
+			i++
+			continue
+		}
+		o.exports = slices.Delete(o.exports, i, i+1)
+		o.takeBack(&t)
+		h.offerCopiesOn(t.feed.Link)
+	}
+}
