@@ -67,6 +67,8 @@ type Holder struct {
 	Leaving, Delisted bool
 	// Crashed means that it has sent a wire.Crashed.
 	Crashed bool
+	// EndedInCall means that it was lost in a call that it had announced to some gateway.
+	EndedInCall bool
 	// Foreign means that it is another cell's, and gets no new work.
 	Foreign bool
 	// Unlisted counts the stages of its machine that the gateway does not list.
