@@ -24,7 +24,7 @@ const (
 	maxRepeats = 4
 	// onePlace is the positions by which tries of one bad prompt may differ, since it is cut into calls anew.
 	onePlace = 32
-	// MaxLosses failures of any kind end a generation.
+	// MaxLosses failures end a generation, unless they were in other requests' calls.
 	MaxLosses = 8
 	// pause is as in [Record.Pause].
 	pause = time.Minute
@@ -70,6 +70,11 @@ func (f failure) fatal() bool {
 	return f.seen() || !f.Between && !f.machineLost()
 }
 
+// bystander reports whether the process is known to have ended in another request's call.
+func (f failure) bystander() bool { return f.Between && f.holder != nil && f.holder.EndedInCall }
+
+func (f failure) under(tag uint64) bool { return f.Tag == tag || f.Tag == 0 }
+
 func (f failure) machineLost() bool {
 	answers := func(h *health.Holder) bool { return h != f.holder && h.Verdict < health.Unreachable }
 	return len(f.machine) > 1 && !slices.ContainsFunc(f.machine, answers)
@@ -97,6 +102,7 @@ func (r *Record) Add(news wire.Failure, h *health.Holder, now clock.Time) {
 	f := failure{Failure: news, holder: h, at: now}
 	if h != nil {
 		f.machine = h.Neighbours()
+		h.EndedInCall = h.EndedInCall || f.inCall() && f.Call == 0
 	}
 	r.failures = append(r.failures[max(len(r.failures)+1-maxFailures, 0):], f)
 }
@@ -164,7 +170,12 @@ func (r *Record) Count(stage int) int { return len(r.at(stage, failure.stands)) 
 
 // Tries counts those under one completion, and under the ones that it may be a retry of.
 func (r *Record) Tries(stage int, tag uint64) int {
-	return len(r.at(stage, func(f failure) bool { return f.Tag == tag || f.Tag == 0 }))
+	return len(r.at(stage, func(f failure) bool { return f.under(tag) }))
+}
+
+// Losses is the tries that count towards MaxLosses. Two bad requests can end that many processes beside a good one.
+func (r *Record) Losses(stage int, tag uint64) int {
+	return len(r.at(stage, func(f failure) bool { return f.under(tag) && !f.bystander() }))
 }
 
 // FailedAt reports whether a holder has failed under the request.
@@ -230,7 +241,7 @@ func (r *Record) Spent(stage int, tag uint64) bool {
 	if repeats > 0 && !r.Subject.Sampled { // copies of a prompt end processes side by side, before any call is announced
 		repeats = r.Repeats(stage)
 	}
-	return repeats >= maxRepeats || r.Tries(stage, tag) >= MaxLosses
+	return repeats >= maxRepeats || r.Losses(stage, tag) >= MaxLosses
 }
 
 // Certain reports whether no holder of a stage that seems lost or hung can still come back.

@@ -151,7 +151,7 @@ func (s *Gateway) spent(g *owner.Generation, stage int) bool {
 	if !p.failed { // a retry that has waited its pause out gets a try
 		return false
 	}
-	return max(p.record.Tries(stage, p.tag), p.relapses.Count(stage)) >= blame.MaxLosses || p.record.Spent(stage, p.tag) && !s.provenByCopy(g, stage)
+	return max(p.record.Losses(stage, p.tag), p.relapses.Count(stage)) >= blame.MaxLosses || p.record.Spent(stage, p.tag) && !s.provenByCopy(g, stage)
 }
 
 // afterFailure is judge just after a failure, before any copy takes over.

@@ -515,3 +515,18 @@ func TestSparesThatDieInARebuildCount(t *testing.T) {
 		}
 	}
 }
+
+// The good request is too long to get a token between two exits.
+func TestABystanderOutlastsSeveralBadRequests(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		s := newSeededScript(t, seed, replicas(2), oneStage, func(s *setup) { s.gateways, s.maxPositions = 1, 4000 })
+		good := s.request(3000, 200)
+		for i := range 5 {
+			s.poison(s.newClient(0, 100+i, 5), 0, 50, exits)
+		}
+		s.awaitClients()
+		measured(t, "seed %d: %d processes ended, and the good request with: %v", seed, s.exits, good.err)
+		s.expect(good.err == nil, "want it to finish")
+	}
+}

@@ -31,6 +31,9 @@ var blameMutants = []policyMutant{
 	{"the flat limit", "TestAPromptThatEndsEnginesOneCallLateHasEightTries", []patch{
 		{"gateway/blame/record.go", "MaxLosses = 8", "MaxLosses = 80"},
 	}},
+	{"a bystander's losses", "TestABystanderOutlastsSeveralBadRequests", []patch{
+		{"gateway/blame/record.go", " && !f.bystander()", ""},
+	}},
 	{"relapses", "TestAStreamThatEndsEnginesAMomentLateHasEightTries", []patch{
 		{"gateway/steer/losses.go", "s.noteRelapse(b, now)", ""},
 	}},
