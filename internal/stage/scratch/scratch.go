@@ -12,6 +12,7 @@ import (
 
 	"fernhollow.example/baton/internal/stage/store"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/sys/quickexit"
 )
 
 // turnBytes is how much is moved before the process's one thread is offered to its sockets.
@@ -28,6 +29,7 @@ type File struct {
 	do            func(event func(now clock.Time)) bool
 	limit         atomic.Int64
 	reads, writes lane
+	calls         chan func()   // see onDisk
 	written       chan struct{} // gets a value after a write
 	dirty         int           // bytes since the last writeBack; it belongs to the goroutine that writes
 
@@ -67,7 +69,7 @@ func Create(dir string) (*File, error) {
 
 func newFile(file *os.File, measure func(*os.File) (usage, error)) *File {
 	f := &File{file: file, measure: measure, reads: lane{wake: make(chan struct{}, 1)}, writes: lane{wake: make(chan struct{}, 1)}}
-	f.written = make(chan struct{}, 1)
+	f.calls, f.written = make(chan func()), make(chan struct{}, 1)
 	f.limit.Store(math.MaxInt64)
 	f.lookAtDisk()
 	return f
@@ -77,8 +79,26 @@ func newFile(file *os.File, measure func(*os.File) (usage, error)) *File {
 func (f *File) Run(ctx context.Context, do func(event func(now clock.Time)) bool) {
 	f.do = do
 	go f.reads.run(ctx)
-	go f.writes.run(ctx)
 	go f.watchDisk(ctx)
+	go func() {
+		defer close(f.calls)
+		f.writes.run(ctx)
+	}()
+	quickexit.Go(f.file, func() {
+		for call := range f.calls {
+			call()
+		}
+	})
+}
+
+// onDisk is for the goroutine that writes. It makes a call that may wait for the disk, on a thread that has no connections.
+func (f *File) onDisk(call func()) {
+	done := make(chan struct{})
+	f.calls <- func() {
+		call()
+		close(done)
+	}
+	<-done
 }
 
 // Close frees the file.
@@ -121,7 +141,7 @@ func (f *File) Write(transfers []store.Transfer, done func(now clock.Time)) {
 			t := &transfers[i]
 			t.Err = refusal
 			if refusal == nil {
-				_, t.Err = f.file.WriteAt(t.Bytes, t.Offset)
+				f.onDisk(func() { _, t.Err = f.file.WriteAt(t.Bytes, t.Offset) })
 			}
 			f.dirty += len(t.Bytes)
 			f.writes.count(len(t.Bytes))
@@ -133,7 +153,7 @@ func (f *File) Write(transfers []store.Transfer, done func(now clock.Time)) {
 		f.do(done)
 		if f.dirty >= maxDirty {
 			f.dirty = 0
-			_ = writeBack(f.file) // a chunk that did not reach the disk fails its checksum
+			f.onDisk(func() { _ = writeBack(f.file) }) // a chunk that did not reach the disk fails its checksum
 		}
 	})
 }
@@ -141,15 +161,19 @@ func (f *File) Write(transfers []store.Transfer, done func(now clock.Time)) {
 // Discard implements store.SharedDisk.
 func (f *File) Discard(offset, bytes int64) {
 	f.writes.add(func() {
-		// If either fails, the space stays the file's and is used again.
-		info, err := f.file.Stat()
-		if err == nil && offset+bytes >= info.Size() {
-			_ = f.file.Truncate(min(offset, info.Size()))
-		} else {
-			_ = punchHole(f.file, offset, bytes)
-		}
+		f.onDisk(func() { f.discard(offset, bytes) })
 		f.writes.count(int(bytes))
 	})
+}
+
+func (f *File) discard(offset, bytes int64) {
+	// If either fails, the space stays the file's and is used again.
+	info, err := f.file.Stat()
+	if err == nil && offset+bytes >= info.Size() {
+		_ = f.file.Truncate(min(offset, info.Size()))
+	} else {
+		_ = punchHole(f.file, offset, bytes)
+	}
 }
 
 func (l *lane) add(job func()) {

@@ -4,9 +4,26 @@
 // and its peers cannot tell that it has exited.
 package quickexit
 
-import "sync"
+import (
+	"os"
+	"sync/atomic"
+)
 
-var once sync.Once
+var prepared atomic.Bool
 
 // Prepare does what it can. If it fails, an exit is only seen as late as it would have been.
-func Prepare() { once.Do(prepare) }
+func Prepare() {
+	if !prepared.Swap(true) {
+		prepare()
+	}
+}
+
+// Go starts a goroutine that waits for a disk, and uses no other file than one. Not even a kill ends such a wait,
+// so an ordinary thread would be the last to exit, with every connection still open.
+func Go(file *os.File, work func()) {
+	if prepared.Load() {
+		goWithOnly(file, work)
+	} else {
+		go work()
+	}
+}

@@ -25,20 +25,43 @@ const (
 
 func prepare() {
 	ready := make(chan struct{})
-	go func() {
-		time.Sleep(time.Nanosecond) // has the runtime open its own files, which every thread must have
-		runtime.LockOSThread()      // for good, so that no other goroutine gets the thread
-		err := leaveFiles()
+	time.Sleep(time.Nanosecond) // has the runtime open its own files, which every thread must have
+	onOwnThread(func() {
+		err := leaveFiles(unix.Stderr)
 		close(ready)
 		if err == nil {
 			lingerAtExit()
 		}
-	}()
+	})
 	<-ready
 }
 
-// leaveFiles gives the thread a table with only the standard streams and the runtime's files.
-func leaveFiles() error {
+func goWithOnly(file *os.File, work func()) {
+	onOwnThread(func() {
+		if raw, err := file.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { _ = leaveFiles(int(fd)) })
+		}
+		work()
+	})
+}
+
+// onOwnThread starts work on a thread that ends with it. That is never the main one, whose files /proc/self shows.
+func onOwnThread(work func()) {
+	started := make(chan struct{})
+	go func() {
+		runtime.LockOSThread()
+		if unix.Gettid() == unix.Getpid() {
+			onOwnThread(work)
+			work = runtime.UnlockOSThread
+		}
+		close(started)
+		work()
+	}()
+	<-started
+}
+
+// leaveFiles gives the thread a table with only the standard streams, the runtime's files and one more.
+func leaveFiles(kept int) error {
 	if err := unix.CloseRange(math.MaxInt32, math.MaxInt32, unix.CLOSE_RANGE_UNSHARE); err != nil { // containers forbid unshare
 		return err
 	}
@@ -46,7 +69,7 @@ func leaveFiles() error {
 	files, err := os.ReadDir(folder)
 	for _, file := range files {
 		fd, _ := strconv.Atoi(file.Name())
-		if target, _ := os.Readlink(folder + file.Name()); fd > unix.Stderr && !strings.HasPrefix(target, "anon_inode:[event") {
+		if target, _ := os.Readlink(folder + file.Name()); fd > unix.Stderr && fd != kept && !strings.HasPrefix(target, "anon_inode:[event") {
 			_ = unix.Close(fd) // it may be the folder's own, which is closed already
 		}
 	}

@@ -2,4 +2,8 @@
 
 package quickexit
 
+import "os"
+
 func prepare() {}
+
+func goWithOnly(_ *os.File, work func()) { go work() }
