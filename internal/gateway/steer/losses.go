@@ -41,6 +41,9 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 	stage.refused = h
 	if m.Cause == wire.Diverged && b.Role() == wire.Current {
 		stage.diverged++
+		if g.Fresh() { // its standbys may have copied the wrong state
+			s.DropSpare(g, b.Stage(), now)
+		}
 	}
 	if stage.diverged >= maxDivergences {
 		return owner.ErrDiverged

@@ -48,12 +48,19 @@ func (s *Gateway) needsRebuild(p *place, b *owner.Binding) bool {
 
 // farBehind reports whether a stage has been taken over by a binding that had much to compute, and has given nothing since.
 func (s *Gateway) farBehind(p *place) bool {
-	return p.current.Unproven() && 2*p.current.Has() < p.g.Delivered() &&
-		s.catchUpTime(p, p.current)+s.fleet.RefillTime(p.holder) >= maxMovedRebuild
+	if !p.current.Unproven() || 2*p.current.Has() >= p.g.Delivered() {
+		return false
+	}
+	return s.sourceIsStuck(p) || s.catchUpTime(p, p.current)+s.fleet.RefillTime(p.holder) >= maxMovedRebuild
+}
+
+// sourceIsStuck reports whether the inputs of a rebuild would have to come from an engine that is stuck.
+func (s *Gateway) sourceIsStuck(p *place) bool {
+	return s.behindLargeLog(p) && s.health.Stuck(s.neighbour(p, -1))
 }
 
 // overtaken reports whether a stage's first copy could serve before its current binding has caught up. A stream goes
-// back to a kept copy only once for each token, since going back and forth would never finish a rebuild.
+// back to a kept copy only once for each token, since going back and forth would never finish a rebuild that can advance.
 func (s *Gateway) overtaken(p *place) bool {
 	b := p.spare()
 	if b == nil || !p.current.Serving() || !p.current.Unproven() {
@@ -67,7 +74,8 @@ func (s *Gateway) overtaken(p *place) bool {
 		return b.Ready() && (p.holder.Verdict == health.Broken || !tried && p.awaitsRebuild())
 	}
 	ahead := b.Kept() && 2*b.Has() > p.g.Delivered() && s.farBehind(p)
-	return ahead && !tried && p.plan.overtakenAt(p.stage) != p.g.Length()
+	mayReturn := p.plan.overtakenAt(p.stage) != p.g.Length() || s.sourceIsStuck(p)
+	return ahead && !tried && mayReturn
 }
 
 // giveWay hands a stage to the copy that has overtaken it.

@@ -14,7 +14,7 @@ import (
 const (
 	// strandAfter is how long a reader gets to say that it has everything, before a dead link is given up.
 	strandAfter = 30 * time.Millisecond
-	// dearRebuildAfter is how long a stuck call is waited for, by a stage that could leave only by having earlier ones recompute too.
+	// dearRebuildAfter is how long stuck calls are waited for, by a stage that could leave only by having earlier ones recompute too.
 	dearRebuildAfter = 3 * time.Second
 	deadLink         = "a link to its neighbour was dead"
 )
@@ -78,7 +78,7 @@ func (s *Gateway) reconcileStage(p *place) {
 			s.prepareHeir(p, false)
 		}
 	case verdict == health.Broken && s.health.Stuck(p.holder):
-		if p.spare() != nil || s.mayRebuildEarly(p) || p.holder.Report.Running > dearRebuildAfter {
+		if p.spare() != nil || s.mayRebuildEarly(p) || p.heldUpFor() > dearRebuildAfter {
 			s.leaveAtOnce(p, p.holder.Reason)
 		}
 	case s.cutOff(p):

@@ -2,6 +2,7 @@ package steer
 
 import (
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/owner"
@@ -19,6 +20,14 @@ func (s *Gateway) leaveAtOnce(p *place, reason string) {
 	}
 }
 
+// heldUpFor is how long its holder's call has lasted, or the stream has waited if that is longer. Other engines may have held it up before.
+func (p *place) heldUpFor() time.Duration {
+	if p.g.Fresh() {
+		return p.holder.Report.Running
+	}
+	return max(p.holder.Report.Running, p.now-p.g.ProgressAt())
+}
+
 // replace sees a binding that is on its way out through to its heir.
 func (s *Gateway) replace(p *place) {
 	s.prepareHeir(p, true)
@@ -27,6 +36,9 @@ func (s *Gateway) replace(p *place) {
 	}
 	if spare := p.spare(); spare != nil && s.health.Dead(p.holder, holderOf(spare.Peer()), p.now) {
 		s.HandOver(p.g, p.stage, deadLink, true, p.now)
+	}
+	if s.health.Stuck(p.holder) { // its last export would wait for that call
+		s.HandOver(p.g, p.stage, p.holder.Reason, true, p.now)
 	}
 	// A machine may be blamed for one holder's links, and the others on it can then still deliver.
 	// Inputs that a stage has had before go round a dead link, by the gateway.

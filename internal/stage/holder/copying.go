@@ -40,7 +40,7 @@ func (h *Holder) offerCopy(b *binding, f *feed) {
 }
 
 // repeatCopy lets a standby compare what it has inherited, as far as the binding has got. Nothing is copied
-// before that is done, since no more than has been released ever is.
+// before that is done: see exportable.
 func (h *Holder) repeatCopy(b *binding, f *feed) {
 	end := min(f.has, b.released)
 	if !f.compares || end <= f.Next() && end < f.has {

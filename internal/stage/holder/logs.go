@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"math"
 
 	"fernhollow.example/baton/internal/wire"
@@ -83,15 +84,23 @@ func (b *binding) secured() int {
 	return b.leastOfReaders(func(f *feed) int { return min(f.secured, f.Next()) })
 }
 
+func (b *binding) repeatsPrompt() bool { return b.consumed.Length > 0 && b.resume < b.prompt }
+
+// exportable is how many positions a binding has for a standby. An heir releases none until it has matched what its
+// reader consumed, but a prompt is copied meanwhile: the standby would have to match the same before it released any.
+func (b *binding) exportable(f *feed) int {
+	if !b.repeatsPrompt() || b.presumed || f.compares {
+		return b.released
+	}
+	return min(b.log.Len(), b.in.Cursor)
+}
+
 // copyable is how far a standby may be brought.
 func (h *Holder) copyable(b *binding, f *feed) int {
 	if h.copiesLog || f.catchUp || b.yielding {
-		return b.released
+		return b.exportable(f)
 	}
-	if secured := b.secured(); secured > 0 {
-		return min(secured, b.released)
-	}
-	return min(b.sent(), b.released)
+	return min(cmp.Or(b.secured(), b.sent()), b.exportable(f))
 }
 
 func (h *Holder) topUp(b *binding, length int) {

@@ -310,6 +310,7 @@ func (h *Holder) diskWorks(now clock.Time) bool { return h.store.Spills(now) && 
 
 // shrinkStore forgets finished turns until some bytes are free, and reports whether they are.
 func (h *Holder) shrinkStore(bytes int64) bool {
+	h.freeSpent(bytes)
 	if lacking := bytes - h.free(); lacking > 0 {
 		h.store.Shrink(lacking)
 	}

@@ -11,7 +11,7 @@ import (
 // This file lets a copy outlast an error of its engine. After a failed import nothing is known of the engine's
 // state, so the next try begins at position 0, from chunks that have stayed in the store.
 
-// longHistory is the time to compute a history from which its copy stays on the disk, though the engine has it.
+// longHistory is the time to compute a history from which its copy stays in the store, though the engine has it.
 const longHistory = 2 * time.Second
 
 // reimport is what a binding keeps until it has taken over and made its last import.
@@ -43,16 +43,17 @@ func (h *Holder) spend(b *binding, number, count int, last bool, now clock.Time)
 }
 
 // keepsSpent reports whether a chunk stays in the store as it enters the engine. An heir keeps those that take
-// no memory, and those of its last import, which take it for one call.
+// no memory that is wanted, and those of its last import, which take it for one call.
 func (h *Holder) keepsSpent(b *binding, c *store.Chunk, last bool, now clock.Time) bool {
+	costsNothing := c.Written() || !h.store.Spills(now) && h.free() > h.capacity()/2
 	if b.role != wire.Copying {
-		return b.consumed.Length > 0 && (last || c.Written())
+		return b.consumed.Length > 0 && (last || costsNothing)
 	}
 	if max(h.costs.Bulk, h.config.WarmUpPace)*time.Duration(max(b.expected, b.loadTo)) < longHistory {
 		return false
 	}
 	diskKeepsUp := h.store.Spills(now) && h.store.Unwritten() <= min(h.buffers(), h.free())
-	return c.Written() || diskKeepsUp
+	return costsNothing || diskKeepsUp
 }
 
 // settleSpent is for a binding that may have made its last import.
@@ -72,6 +73,16 @@ func (h *Holder) releaseSpent(b *binding) {
 		b.stored[tail] = nil
 	}
 	r.spent, r.length = nil, 0
+}
+
+// freeSpent lets go of spent chunks that no disk has taken, until some bytes are free.
+func (h *Holder) freeSpent(bytes int64) {
+	for i := 0; h.free() < bytes && i < len(h.bindings); i++ {
+		b := h.bindings[i]
+		if spent := b.reimport.spent; len(spent) > 0 && !spent[len(spent)-1].Written() {
+			h.releaseSpent(b)
+		}
+	}
 }
 
 // wholeChunk returns a copy's chunk of some number, or nil if a part of it may be only in the engine.

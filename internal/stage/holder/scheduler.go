@@ -166,7 +166,7 @@ func (e Export) View() ExportView {
 		return ExportView{Awaited: b.saving.awaited, Behind: b.saving.end - b.saving.next}
 	}
 	return ExportView{
-		Link: f.Link, Behind: b.released - f.Next(), Lag: b.copyLag(f), PromptLeft: b.known - b.released,
+		Link: f.Link, Behind: b.exportable(f) - f.Next(), Lag: b.copyLag(f), PromptLeft: b.known - b.released,
 		Awaited: b.yielding, CatchUp: f.catchUp, CaughtUp: f.caughtUp, Second: f.Next() < b.copied,
 	}
 }

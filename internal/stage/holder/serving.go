@@ -137,6 +137,9 @@ func (h *Holder) credit(m *wire.Credit) {
 
 // release lets readers have the outputs that have waited out the step delay, and whose inputs are accepted.
 func (h *Holder) release(b *binding) {
+	if b.repeatsPrompt() {
+		h.pump(b) // for its standbys
+	}
 	if b.role != wire.Current || b.consumed.Length > 0 || b.owner == nil {
 		return
 	}

@@ -7,7 +7,6 @@ import (
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
@@ -249,10 +248,10 @@ func TestAStandbyLeavesAHungEngineEvenForItsStreamsMachine(t *testing.T) {
 	}
 }
 
-// The call has 7 s left, and the rebuild takes as long.
-func lateAfterKillDuringVeryLongCall(t *testing.T, count int) error {
+// killDuringVeryLongCall returns a stream's longest wait. The call has 7 s left, and the rebuild takes as long.
+func killDuringVeryLongCall(t *testing.T, count int, disks bool) time.Duration {
 	t.Helper()
-	s := costly(t, oneStage, replicas(count), func(s *setup) { s.keepTurns = 0 })
+	s := costly(t, oneStage, replicas(count), func(s *setup) { s.keepTurns, s.disks = 0, disks })
 	c := s.request(7000, 300)
 	s.awaitTokens(c, 30)
 	standby := s.standbyOf(0)
@@ -261,17 +260,23 @@ func lateAfterKillDuringVeryLongCall(t *testing.T, count int) error {
 	s.runFor(10 * time.Millisecond)
 	standby.engine.slowness = 1
 	s.runFor(1200 * time.Millisecond)
-	return s.lateAfterKill(c)
+	measured(t, "late after the kill: %v", s.lateAfterKill(c))
+	return c.longestWait
 }
 
 func TestAKillDuringAVeryLongCallAtTheStandbyCostsNoRebuild(t *testing.T) {
-	if err := lateAfterKillDuringVeryLongCall(t, 3); err != nil {
-		t.Error(err)
+	for _, disks := range []bool{true, false} {
+		if waited := killDuringVeryLongCall(t, 3, disks); waited > 5*time.Second {
+			t.Errorf("with disks: %v, the stream waited %v", disks, waited)
+		}
 	}
 }
 
-func TestKnownAKillDuringAVeryLongCallAtTheOnlyCopyWaitsForIt(t *testing.T) {
-	known.Fails(t, "kill-during-standbys-long-call", lateAfterKillDuringVeryLongCall(t, 2))
+// No other engine is left, so no token can come before that call ends.
+func TestAKillDuringAVeryLongCallAtTheOnlyPeerCostsOnlyThatCall(t *testing.T) {
+	if waited := killDuringVeryLongCall(t, 2, true); waited > 7*time.Second {
+		t.Errorf("the stream waited %v", waited)
+	}
 }
 
 // loseHeirInHandover kills a long stream's heir once its holder, which is in a slow call, has been asked to hand back.

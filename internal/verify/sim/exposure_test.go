@@ -9,7 +9,6 @@ import (
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
 
@@ -246,7 +245,8 @@ func TestAStandbyIsKeptUntilASaferOneHasCaughtUp(t *testing.T) {
 }
 
 // killBeforeHeldFirstToken kills the holder that stored a prompt while it had no peer, some time after one has joined.
-func killBeforeHeldFirstToken(t *testing.T, joinedFor time.Duration) error {
+// It returns how much later the next turn's first token comes.
+func killBeforeHeldFirstToken(t *testing.T, joinedFor time.Duration) time.Duration {
 	t.Helper()
 	s := costly(t, replicas(1), func(s *setup) { s.stages = 1 })
 	first := s.request(longHistory, 5)
@@ -260,17 +260,22 @@ func killBeforeHeldFirstToken(t *testing.T, joinedFor time.Duration) error {
 	s.kill(holder)
 	killed := s.now
 	s.awaitTokens(next, 1)
-	if waited := s.now - killed; waited > 5*time.Second {
-		return fmt.Errorf("the first token came %v after the kill", waited)
-	}
-	return nil
+	return s.now - killed
 }
 
 func TestAKillBeforeAHeldFirstTokenCostsUnderFiveSeconds(t *testing.T) {
-	if err := killBeforeHeldFirstToken(t, time.Second); err != nil {
-		t.Error(err)
+	if waited := killBeforeHeldFirstToken(t, time.Second); waited > 5*time.Second {
+		t.Errorf("the first token came %v after the kill", waited)
 	}
-	known.Fails(t, "kill-before-held-first-token", killBeforeHeldFirstToken(t, 50*time.Millisecond))
+}
+
+// The peer has existed for a quarter of a second, so most of the prefix dies with its holder.
+func TestAPrefixThatDiesBeforeItsCopyCostsUnderOnePrefill(t *testing.T) {
+	waited := killBeforeHeldFirstToken(t, 50*time.Millisecond)
+	measured(t, "the first token came %v after the kill", waited)
+	if waited > longHistory*time.Millisecond {
+		t.Error("want it sooner than with no cached prefix")
+	}
 }
 
 // standbyOf runs until a process copies more of a stage, and returns it.
@@ -322,7 +327,7 @@ func TestAStandbyThatCannotBeReplacedHoldsNoDrainOpen(t *testing.T) {
 func TestASlowCopyHoldsADrainOpenOnlySoLong(t *testing.T) {
 	t.Parallel()
 	for exportPace, want := range map[time.Duration]time.Duration{75 * time.Millisecond: 15 * time.Second, 50 * time.Millisecond: 4 * time.Minute} {
-		s := costly(t, replicas(3), func(s *setup) { s.stages, s.stateBytes, s.keepTurns, s.window, s.disks = 1, 16384, 0, 8192, false }) // so no second copy
+		s := costly(t, replicas(3), func(s *setup) { s.stages, s.stateBytes, s.keepTurns, s.window = 1, 16384, 0, 8192 }, oneCopy)
 		c := s.request(longHistory, 5500)
 		s.awaitTokens(c, 50)
 		leaving, engine := s.spareOf(c, 0), &s.at(c, 0).engine

@@ -13,7 +13,6 @@ import (
 	"fernhollow.example/baton/internal/gateway/steer"
 	"fernhollow.example/baton/internal/stage/holder"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
 
@@ -67,16 +66,36 @@ func TestLongHistoriesThatOnceLostTheirProtection(t *testing.T) {
 	}
 }
 
-// Most of the seeds that still fail have this cause: an heir is copied only once it has caught up.
-func TestKnownLongHistoriesCanWaitOverFiveSeconds(t *testing.T) {
-	s := costly(t, oneStage, replicas(1))
+// promptAtAnHeir returns a prompt that lost its only holder after 6 s, and has two new ones.
+func promptAtAnHeir(t *testing.T, change ...func(*setup)) (*script, *client) {
+	t.Helper()
+	s := costly(t, append(change, replicas(1))...)
 	c := s.request(longHistory, 5)
 	s.runFor(6 * time.Second)
 	s.crash(s.at(c, 0), betweenTurns, false, false)
 	s.startStage(1, 0, "", false)
 	s.startStage(2, 0, "", false)
+	return s, c
+}
+
+func TestAPromptThatIsComputedAgainHasAStandby(t *testing.T) {
+	s, c := promptAtAnHeir(t, oneStage)
 	s.runFor(4800 * time.Millisecond)
-	known.Fails(t, "long-histories-wait", s.exposed(c))
+	s.expect(s.exposed(c) == nil, "measured: %v", s.exposed(c))
+	s.crash(s.at(c, 0), betweenTurns, false, false)
+	rebuilt := s.finish().RebuiltPositions
+	s.expect(rebuilt < 7000, "measured: two losses had %d positions rebuilt, and one costs 6,000", rebuilt)
+}
+
+func TestAStandbyDoesNotRepeatItsHeirsDivergence(t *testing.T) {
+	s, c := promptAtAnHeir(t)
+	s.await("the heir", func() bool { return !s.at(c, 0).dead })
+	heir := s.at(c, 0)
+	s.flaws = append(s.flaws, flaw{replica: heir.info.Replica, share: 1})
+	s.awaitClients()
+	measured(t, "the request ended with: %v", c.err)
+	s.expect(c.err == nil && heir.holder.Stats().Diverged == 1, "want it to outlast one divergence")
+	s.expect(slices.Equal(c.request.Seen, c.want), "its tokens are wrong")
 }
 
 func drawHistoriesSetup(random *rand.Rand) setup {

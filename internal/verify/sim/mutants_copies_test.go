@@ -82,7 +82,22 @@ var copiesMutants = []policyMutant{
 		{"gateway/steer/rebuilds.go", "ahead := b.Kept()", "ahead := false"},
 	}},
 	{"loaded copies stay on the disk", "TestImportErrorsOfALoadedStandbyCostNoRebuild", []patch{
-		{"stage/holder/reimport.go", "return c.Written() || diskKeepsUp", "return diskKeepsUp && false"},
+		{"stage/holder/reimport.go", "return costsNothing || diskKeepsUp", "return diskKeepsUp && false"},
+	}},
+	{"loaded copies stay in idle memory", "TestAnImportErrorWithNoDiskCostsNoRebuild", []patch{
+		{"stage/holder/reimport.go", "h.free() > h.capacity()/2", "false"},
+	}},
+	{"a second copy in idle memory", "TestAKillDuringAVeryLongCallAtTheStandbyCostsNoRebuild", []patch{
+		{"gateway/placement/standby.go", " || f.shareIfLoaded(h, length) < 1.0/2", ""},
+	}},
+	{"a repeated prompt is copied", "TestAPromptThatIsComputedAgainHasAStandby", []patch{
+		{"stage/holder/logs.go", "return b.consumed.Length > 0 && b.resume < b.prompt", "return false"},
+	}},
+	{"a diverged heir's standbys go", "TestAStandbyDoesNotRepeatItsHeirsDivergence", []patch{
+		{"gateway/steer/losses.go", "if g.Fresh() {", "if false {"},
+	}},
+	{"stuck calls count together", "TestEnginesThatStickInTurnShareAStreamsPatience", []patch{
+		{"gateway/steer/reconcile.go", "p.heldUpFor()", "p.holder.Report.Running"},
 	}},
 	{"second copy", "TestALongStreamOutlastsTheLossOfItsHolderAndItsStandby", []patch{
 		{"gateway/steer/copies.go", "\t\ts.addSecondCopy(p)\n", ""},

@@ -74,7 +74,7 @@ func TestAResumeKeepsItsStandbyThroughADrain(t *testing.T) {
 }
 
 func TestADrainingGatewayKeepsAStreamWhoseSecondCopyIsCatchingUp(t *testing.T) {
-	s := costly(t, oneCopy, replicas(3), func(s *setup) { s.stages = 1 })
+	s := costly(t, replicas(3), func(s *setup) { s.stages = 1 }, oneCopy)
 	c := s.request(longHistory, 600)
 	s.awaitTokens(c, 50)
 	g, leaving := c.stream.generation, s.standbyOf(0)
@@ -129,7 +129,7 @@ func TestAStandbyOutlastsAMoveOfItsReplacementsHolder(t *testing.T) {
 }
 
 func TestANewStandbyBehindALargeLogOutlastsItsHoldersDrain(t *testing.T) {
-	s := costly(t, oneCopy, replicas(3), func(s *setup) { s.activationBytes, s.latency = 3072, 5*time.Millisecond })
+	s := costly(t, replicas(3), func(s *setup) { s.activationBytes, s.latency = 3072, 5*time.Millisecond }, oneCopy)
 	c := s.request(longHistory, 400)
 	s.awaitTokens(c, 20)
 	s.at(c, 1).engine.exportCost = 20 * time.Millisecond

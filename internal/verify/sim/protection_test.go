@@ -162,7 +162,7 @@ func TestASilentLossDoesNotStopTheEarlierStagesStandby(t *testing.T) {
 // The heir is lost in the handover, or after it while its new standby is half made.
 func TestALostHeirCostsADrainNoCopy(t *testing.T) {
 	for _, inHandover := range []bool{false, true} {
-		s := costly(t, oneCopy, replicas(4), func(s *setup) { s.stages = 1 })
+		s := costly(t, replicas(4), func(s *setup) { s.stages = 1 }, oneCopy)
 		c := s.request(longHistory, 600)
 		s.awaitTokens(c, 50)
 		heir, g := s.standbyOf(0), c.stream.generation
@@ -185,7 +185,7 @@ func TestALostHeirCostsADrainNoCopy(t *testing.T) {
 func TestAStandbyThatIsCutOffFromItsHolderIsKeptUntilItIsReplaced(t *testing.T) {
 	eachLog(t, func(t *testing.T, logs func(*setup)) {
 		for _, count := range []int{2, 3} {
-			s := costly(t, oneCopy, logs, replicas(count))
+			s := costly(t, logs, replicas(count), oneCopy)
 			c := s.request(longHistory, 300)
 			s.awaitTokens(c, 30)
 			holder, standby := s.at(c, 1), s.standbyOf(1)

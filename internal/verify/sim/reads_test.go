@@ -7,8 +7,8 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/stage/store"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -86,7 +86,17 @@ func TestAKillCostsUnderFiveSecondsWithStandbysOnADiskThatIsSlowerThanTheEngine(
 	if err := killOverDisks(t, false, crawl); err != nil {
 		t.Error(err)
 	}
-	known.Fails(t, "slow-disk-delays-failover", killOverDisks(t, true, crawl))
+}
+
+// The disk would take 28 s and the engine 7.2 s, so even both together could not keep the 5 s.
+func TestADiskThatTurnsSlowAtAKillCostsNoMoreThanRebuilds(t *testing.T) {
+	t.Parallel()
+	s := manyStandbys(t)
+	s.crowdOutStandbys()
+	s.eachDisk(func(d *disk) { d.readTime = 15 * time.Millisecond })
+	rebuilds := time.Duration(s.at(s.clients[0], 0).holder.Live()*3000) * s.cost
+	measured(t, "%v, and the rebuilds take %v", s.lateAfterKill(s.clients[0]), rebuilds)
+	s.expect(longestWait(s.clients) < rebuilds+s.stepDelay+store.SlowRead, "want only the time to notice the disk on top")
 }
 
 // waitAfterImportErrors returns a stream's longest wait, if its heir fails some imports of a position that is on its disk.
@@ -143,8 +153,10 @@ func TestImportErrorsOfALoadedStandbyCostNoRebuild(t *testing.T) {
 	})
 }
 
-func TestKnownAnImportErrorWithNoDiskCostsARebuild(t *testing.T) {
-	known.Fails(t, "import-error-costs-rebuild", lateAfterImportErrors(t, 1, oneStage, func(s *setup) { s.disks = false }))
+func TestAnImportErrorWithNoDiskCostsNoRebuild(t *testing.T) {
+	if err := lateAfterImportErrors(t, 1, oneStage, func(s *setup) { s.disks = false }); err != nil {
+		t.Error(err)
+	}
 }
 
 // The peer has no room to load the standby, and its disk would take 11 s. A stored turn shows that.

@@ -142,7 +142,7 @@ func TestStandbysStayInStepAfterADrain(t *testing.T) {
 
 // The holder has used up its patience by the time that two peers come.
 func TestADrainThatHasLongLackedPeersStillWaitsForANewCopy(t *testing.T) {
-	s := costly(t, oneStage, oneCopy, replicas(1))
+	s := costly(t, oneStage, replicas(1), oneCopy)
 	c := s.request(longHistory, 1500)
 	s.awaitTokens(c, 5)
 	leaving := s.at(c, 0)
@@ -156,7 +156,7 @@ func TestADrainThatHasLongLackedPeersStillWaitsForANewCopy(t *testing.T) {
 
 // The only other peer is slow for longer than a drain would wait for it to recover.
 func TestADrainLeavesALongStreamACopyEvenOnASlowPeer(t *testing.T) {
-	s := costly(t, oneStage, oneCopy, replicas(3))
+	s := costly(t, oneStage, replicas(3), oneCopy)
 	c := s.request(longHistory, 4000)
 	s.awaitTokens(c, 50)
 	holder, leaving := s.at(c, 0), s.standbyOf(0)
@@ -183,7 +183,7 @@ func TestADrainLeavesALongStreamACopyEvenOnASlowPeer(t *testing.T) {
 func TestADrainWaitsForAsLongAsItsCopiesAdvance(t *testing.T) {
 	t.Parallel()
 	for _, ofStandby := range []bool{true, false} {
-		s := costly(t, oneCopy, replicas(3), func(s *setup) { s.stages, s.stateBytes, s.keepTurns = 1, 8192, 0 })
+		s := costly(t, replicas(3), func(s *setup) { s.stages, s.stateBytes, s.keepTurns = 1, 8192, 0 }, oneCopy)
 		c := s.request(longHistory, 2500)
 		s.awaitTokens(c, 50)
 		leaving := s.at(c, 0)

@@ -87,8 +87,8 @@ func (s *script) awaitHalfCopy(g *owner.Generation) *owner.Binding {
 	return g.Copies(0)[slices.IndexFunc(g.Copies(0), half)]
 }
 
-// oneCopy is for tests of how a long stream's only copy is replaced. With no disks, it gets no second.
-func oneCopy(s *setup) { s.disks = false }
+// oneCopy is for tests of how a long stream's only copy is replaced. With no disks and no idle memory, it gets no second.
+func oneCopy(s *setup) { s.disks, s.memory = false, int64(4*longHistory*s.stateBytes) }
 
 func TestALongStreamOutlastsTheLossOfItsHolderAndItsStandby(t *testing.T) {
 	eachLog(t, func(t *testing.T, logs func(*setup)) {

@@ -6,7 +6,6 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // Standbys whose memory is needed.
@@ -91,11 +90,19 @@ func TestAnIdleHolderWithNoDiskRefusesWhatWouldDisplaceALongStandby(t *testing.T
 	s.awaitTokens(s.request(longHistory, 2), 1) // now there is room
 }
 
-func TestAStandbyOutlastsAResumeAtAHolderWithNoDisk(t *testing.T) {
+// Two streams of 25 MB leave two stages of 42 MB no room for a whole standby, and an accepted stream comes first.
+func TestAStandbyThatAResumeDisplacedIsReportedAndRemade(t *testing.T) {
 	s, c := disklessCrowdedPeer(t)
-	s.newClient(0, longHistory, 2).request.Resumed = true
+	resume := s.newClient(0, longHistory, 2)
+	resume.request.Resumed = true
 	s.runFor(time.Second)
-	known.Fails(t, "full-memory-drops-standby", s.exposed(c))
+	s.expect(s.exposed(c) != nil && s.gateway().owner.Stats().Exposed > 0, "the stream has its standby, or does not count as exposed")
+	s.await("the resume's end", func() bool { return resume.done })
+	freed := s.now
+	s.await("a new standby", func() bool { return s.exposed(c) == nil })
+	measured(t, "the stream was safe again after %v", s.now-freed)
+	s.expect(s.now-freed < 5*time.Second, "want under 5 s")
+	s.finishAfterKill(c)
 }
 
 func TestAResumeGoesWhereItDisplacesNoStandby(t *testing.T) {
