@@ -87,3 +87,22 @@ func TestAFileThatWasOpenBeforeCanStillBeClosed(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAThreadForADiskHasOnlyItsOwnFile(t *testing.T) {
+	other, own, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer other.Close()
+	defer own.Close()
+	errs := make(chan error, 2)
+	goWithOnly(own, func() {
+		for _, file := range []*os.File{own, other} {
+			_, err := file.Stat()
+			errs <- err
+		}
+	})
+	if ofOwn, ofOther := <-errs, <-errs; ofOwn != nil || ofOther == nil {
+		t.Errorf("its own file gave %v, and another %v", ofOwn, ofOther)
+	}
+}
