@@ -248,7 +248,7 @@ func (s *scheduler) transferLimit(cost *costModel, paced bool) int {
 	case cost.calls == 0: // it is likely to cost far less than computing
 		most = min(most, int(maxBulkTime/max(s.sizes.bulk, 1)))
 	case cost.knowsSlope():
-		most = min(most, cost.positionsIn(max(pieceTime, cost.call())))
+		most = min(most, cost.positionsIn(max(s.timeForPiece(), cost.call())))
 	case cost.large.positions <= float64(least) && cost.large.time > float64(pieceTime/2) && cost.large.time < float64(maxBulkTime):
 		most = min(most, 3*least) // none is smaller, so a larger one has to show how much of that is fixed
 	case cost.large.time > float64(pieceTime): // a smaller one will show how much of that is fixed
@@ -257,6 +257,14 @@ func (s *scheduler) transferLimit(cost *costModel, paced bool) int {
 		most = min(most, int(float64(pieceTime)/cost.large.time*cost.large.positions))
 	}
 	return max(most, 1)
+}
+
+// timeForPiece is pieceTime, or more while a loss would cost much. A copy may get only one piece between two calls.
+func (s *scheduler) timeForPiece() time.Duration {
+	if s.backlog.exposed <= pace.MuchExposed {
+		return pieceTime
+	}
+	return min(max(time.Duration(s.run.recent.time)/promptsPerCopy, pieceTime), maxSliceTime)
 }
 
 func (s *scheduler) countTransfer(cost *costModel, positions int) {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/known"
@@ -32,33 +31,6 @@ func TestKnownStreamsComeBackSlowlyAfterAnOutage(t *testing.T) {
 			known.Fails(t, "outage-rebuilds-every-stream", verdict)
 		})
 	}
-}
-
-// Each heir is in a slow call by the time that its rebuild is due, and large logs make earlier stages rebuild too.
-func TestKnownAStreamIsPassedBetweenHoldersThatKeepSticking(t *testing.T) {
-	t.Parallel()
-	const call = 4 * time.Second
-	var verdict error
-	for seed := uint64(0); seed < 200 && verdict == nil; seed++ { // about one in 30 shows it
-		s := newSeededScript(t, seed, replicas(2), wideActivations, func(s *setup) {
-			s.standby, s.eventLimit, s.maxPositions = placement.ByBudget, 20*maxEvents, 4000
-		})
-		for range 8 {
-			s.request(50, 700)
-		}
-		s.runFor(400 * time.Millisecond)
-		for range 8 {
-			if p := s.pick(func(p *process) bool { return p.holder != nil && p.holder.Live() > 0 }); p != nil {
-				p.engine.stuckFor = call
-			}
-			s.runFor(time.Second + s.upTo(3*time.Second))
-		}
-		s.awaitClients()
-		if wait := longestWait(s.clients); wait > 2*call {
-			verdict = fmt.Errorf("on seed %d a stream waited %v, though no call took over %v", seed, wait, call)
-		}
-	}
-	known.Fails(t, "sticking-holders-add-up", verdict)
 }
 
 // A server ends a stream at a stop string, which it finds only after the token has gone round again.

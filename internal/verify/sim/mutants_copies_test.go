@@ -96,6 +96,12 @@ var copiesMutants = []policyMutant{
 	{"a diverged heir's standbys go", "TestAStandbyDoesNotRepeatItsHeirsDivergence", []patch{
 		{"gateway/steer/losses.go", "if g.Fresh() {", "if false {"},
 	}},
+	{"a handover leaves a stuck export", "TestAHandoverDoesNotWaitForAStuckExport", []patch{
+		{"gateway/steer/replace.go", "if s.health.Stuck(p.holder) {", "if false {"},
+	}},
+	{"a rebuild leaves a stuck source", "TestAStreamGoesBackIfItsRebuildsSourceSticks", []patch{
+		{"gateway/steer/rebuilds.go", "return s.behindLargeLog(p) &&", "return false &&"},
+	}},
 	{"stuck calls count together", "TestEnginesThatStickInTurnShareAStreamsPatience", []patch{
 		{"gateway/steer/reconcile.go", "p.heldUpFor()", "p.holder.Report.Running"},
 	}},
