@@ -36,6 +36,8 @@ const (
 	Emitted
 	// Ended: the generation is over. Value is an [Ending].
 	Ended
+	// Told: the owner heard that Binding, of Stage, has Count positions of a long prompt or rebuild. Older records lack it.
+	Told
 )
 
 // Events of a holder. All have Generation, Stage and Binding. Most cover Count positions from From.
@@ -115,4 +117,10 @@ type Event struct {
 // Recorder takes one node's events, one at a time.
 type Recorder interface {
 	Record(Event)
+}
+
+// Log is a Recorder that holds its events back until Commit.
+type Log interface {
+	Recorder
+	Commit()
 }

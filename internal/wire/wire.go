@@ -1,7 +1,7 @@
 // Package wire is the messages that owners and holders exchange over links.
 //
 // A message is one byte of kind, then its fields in the order of its fields method. Changing any
-// of that changes link.Protocol. A generation goes:
+// of that changes [Protocol]. A generation goes:
 //
 //	owner                holder of stage s            holder of stage s+1
 //	Bind ------------------> |  ------------------------> |
@@ -21,6 +21,13 @@ import (
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/codec"
+)
+
+// Protocol is the pipeline's version. Each node lists its own in the directory, and works only with
+// its like. A change to these messages raises the revision, and leaves other users of links alone.
+const (
+	Protocol = link.Protocol + revision
+	revision = 0
 )
 
 // Message is one of the types in this package, by pointer.
@@ -69,6 +76,7 @@ const (
 	kindTopUp
 	kindLocate
 	kindLocated
+	kindIntroductions
 	kindRemnant
 	kindInherited
 	kindDetour
@@ -100,7 +108,7 @@ var makers = [...]func() Message{
 	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant],
 	kindPreempt: maker[Preempt], kindVacated: maker[Vacated], kindNoRoom: maker[NoRoom], kindPause: maker[Pause], kindPaused: maker[Paused], kindSaved: maker[Saved],
 	kindTopUp: maker[TopUp], kindLocate: maker[Locate], kindLocated: maker[Located], kindRemnant: maker[Remnant],
-	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindFlushed: maker[Flushed], kindNotes: maker[Notes],
+	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindFlushed: maker[Flushed], kindNotes: maker[Notes], kindIntroductions: maker[Introductions],
 	kindRuling: maker[Ruling], kindJudged: maker[Judged], kindCheckDue: maker[CheckDue], kindCheck: maker[Check],
 	kindChecked: maker[Checked], kindConvictions: maker[Convictions], kindDeparted: maker[Departed],
 	kindRelayed:   maker[Relayed],
