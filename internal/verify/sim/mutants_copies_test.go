@@ -102,6 +102,9 @@ var copiesMutants = []policyMutant{
 	{"a rebuild leaves a stuck source", "TestAStreamGoesBackIfItsRebuildsSourceSticks", []patch{
 		{"gateway/steer/rebuilds.go", "return s.behindLargeLog(p) &&", "return false &&"},
 	}},
+	{"pieces grow with the calls", "TestAnExposedStreamIsSoonCopiedBesideALongPrompt", []patch{
+		{"stage/schedule/transfers.go", "max(s.timeForPiece(), ", "max(pieceTime, "},
+	}},
 	{"stuck calls count together", "TestEnginesThatStickInTurnShareAStreamsPatience", []patch{
 		{"gateway/steer/reconcile.go", "p.heldUpFor()", "p.holder.Report.Running"},
 	}},

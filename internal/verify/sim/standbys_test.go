@@ -110,3 +110,16 @@ func TestALongStreamOutlastsTheLossOfItsHolderAndItsStandby(t *testing.T) {
 		}
 	})
 }
+
+// A prompt keeps the engine in calls of 100 ms, and a copy gets it only in between.
+func TestAnExposedStreamIsSoonCopiedBesideALongPrompt(t *testing.T) {
+	s := costly(t, oneStage, replicas(1), func(s *setup) { s.cost, s.device.callCost = 5*time.Millisecond, 50*time.Millisecond })
+	c := s.request(3000, 300)
+	s.awaitTokens(c, 5)
+	s.request(4000, 2)
+	s.startStage(1, 0, "", false)
+	joined, g := s.now, c.stream.generation
+	s.await("a standby", func() bool { return g.Spare(0) != nil && g.Spare(0).Has() > 2200 })
+	measured(t, "a loss would cost under 4 s after %v", s.now-joined)
+	s.expect(s.now-joined < 5*time.Second, "want under 5 s")
+}

@@ -45,8 +45,9 @@ func stickInTurn(t *testing.T, other int) {
 	c := s.clients[7]
 	s.awaitTokens(c, 5)
 	s.at(c, 1).engine.stuckFor = 4 * time.Second
-	s.runFor(time.Second)
+	s.runFor(2800 * time.Millisecond)
 	s.at(c, other).engine.stuckFor = 10 * time.Second
+	s.sendTo(s.at(c, 0))
 	s.awaitClients()
 	measured(t, "a stream waited %v for calls that it was not in", *longest)
 	s.expect(*longest < 5*time.Second, "want under 5 s")
