@@ -28,7 +28,12 @@ func (h *Holder) exportSize(positions int) int {
 }
 
 // PieceSize is the most positions of a copy in one message.
-func (h *Holder) PieceSize() int { return max(h.config.Window/8/h.copyBytes, 1) }
+func (h *Holder) PieceSize() int { return max(h.PieceBytes(h.costs.Export)/h.copyBytes, 1) }
+
+// PieceBytes is the size of a transfer that outweighs its fixed cost.
+func (h *Holder) PieceBytes(cost Cost) int {
+	return max(h.config.Window/8, min(int(cost.Of(0)/ByteTime), MaxTransferBytes))
+}
 
 // lend gives a transfer a buffer that outlasts its job.
 func (o *outgoing) lend(t *transfer, size int) {

@@ -239,7 +239,7 @@ func (s *scheduler) transferLimit(cost *costModel, paced bool) int {
 	if paced {
 		betweenCalls = min(betweenCalls, s.bytesIn(exportCalls*s.run.call()))
 	}
-	most := max(s.window/8, min(int(cost.call()/holder.ByteTime), holder.MaxTransferBytes), betweenCalls) / s.copyBytes
+	most := max(s.holder.PieceBytes(cost.Cost), betweenCalls) / s.copyBytes
 	least := 2
 	if cost == &s.load {
 		least = wire.ChunkPositions(s.spec)
