@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/stage/holder"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // maxPartners is how many replicas keep the standbys of one. More would spread a loss more
@@ -179,6 +181,13 @@ func (f *Fleet) RebuildWait(h *Holder, now clock.Time) time.Duration {
 		}
 	}
 	return max(drained(h, h.Report.Rebuilds, now), shared)
+}
+
+// CopySlowsRebuilds reports whether a new copy would take cores from rebuilds. One that costs a hundredth of its own
+// rebuild would not. If it waited, the next loss would bring more rebuilds to wait for, and no copy might ever start.
+func (f *Fleet) CopySlowsRebuilds(from, to *Holder, now clock.Time) bool {
+	cheap := 100*time.Duration(wire.CopyBytes(f.spec, from.Stage))*holder.ByteTime < from.Report.Bulk
+	return !cheap && f.RebuildWait(from, now)+f.RebuildWait(to, now) > 0
 }
 
 // ChargeRebuild is Charge for an orphan of some holder.

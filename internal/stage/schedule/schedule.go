@@ -34,10 +34,10 @@ const (
 )
 
 type scheduler struct {
-	holder        *holder.Holder
-	spec          model.Spec
-	limits        model.Limits // with no zeroes
-	stage, window int
+	holder *holder.Holder
+	spec   model.Spec
+	limits model.Limits // with no zeroes
+	stage  int
 	// stepBytes and copyBytes are the size of a position in a call and in a transfer.
 	stepBytes, copyBytes int
 
@@ -80,7 +80,7 @@ type job struct {
 func New(h *holder.Holder) holder.Scheduler {
 	c := h.Config()
 	return &scheduler{
-		holder: h, spec: c.Spec, stage: c.Stage, limits: c.Limits, window: c.Window, lag: pace.Standing{Period: 250 * time.Millisecond},
+		holder: h, spec: c.Spec, stage: c.Stage, limits: c.Limits, lag: pace.Standing{Period: 250 * time.Millisecond},
 		stepBytes: max(c.Spec.InBytes(c.Stage), c.Spec.OutBytes(c.Stage)), copyBytes: wire.CopyBytes(c.Spec, c.Stage),
 	}
 }
