@@ -105,6 +105,9 @@ var copiesMutants = []policyMutant{
 	{"pieces grow with the calls", "TestAnExposedStreamIsSoonCopiedBesideALongPrompt", []patch{
 		{"stage/schedule/transfers.go", "max(s.timeForPiece(), ", "max(pieceTime, "},
 	}},
+	{"cheap copies beside rebuilds", "TestACheapCopyDoesNotWaitForAPeersRebuilds", []patch{
+		{"gateway/placement/spares.go", "return !cheap &&", "return (true || cheap) &&"},
+	}},
 	{"stuck calls count together", "TestEnginesThatStickInTurnShareAStreamsPatience", []patch{
 		{"gateway/steer/reconcile.go", "p.heldUpFor()", "p.holder.Report.Running"},
 	}},

@@ -123,3 +123,19 @@ func TestAnExposedStreamIsSoonCopiedBesideALongPrompt(t *testing.T) {
 	measured(t, "a loss would cost under 4 s after %v", s.now-joined)
 	s.expect(s.now-joined < 5*time.Second, "want under 5 s")
 }
+
+// The new stream takes 0.7 s to rebuild, and a fraction of a millisecond to copy.
+func TestACheapCopyDoesNotWaitForAPeersRebuilds(t *testing.T) {
+	s := costly(t, oneStage, replicas(1), func(s *setup) { s.stateBytes = 32 })
+	long := s.request(longHistory, 200)
+	s.awaitTokens(long, 2)
+	s.crash(s.at(long, 0), betweenTurns, false, false)
+	s.startStage(1, 0, "", false)
+	s.startStage(2, 0, "", false)
+	s.runFor(time.Second) // both race to rebuild it
+	s.startStage(3, 0, "", false)
+	s.runFor(time.Second)
+	c := s.request(700, 200)
+	s.awaitTokens(c, 20)
+	s.expect(c.stream.generation.Spare(0) != nil, "measured: the new stream has no standby")
+}

@@ -34,10 +34,10 @@ func (s *script) timeOthersCalls() (longest *time.Duration) {
 	return longest
 }
 
-// stickInTurn has a call of 4 s at the second stage of some streams that have no standbys, and then a longer one at another.
-func stickInTurn(t *testing.T, other int) {
+// stickInTurn has a call of 4 s at the second stage of some streams, and then more trouble for one of them.
+func stickInTurn(t *testing.T, standby placement.Standby, then func(*script, *client)) {
 	t.Helper()
-	s := newScript(t, replicas(2), wideActivations)
+	s := newScript(t, replicas(2), wideActivations, func(s *setup) { s.standby = standby })
 	longest := s.timeOthersCalls()
 	for i := range 8 {
 		s.request(20+10*i, 100)
@@ -45,17 +45,29 @@ func stickInTurn(t *testing.T, other int) {
 	c := s.clients[7]
 	s.awaitTokens(c, 5)
 	s.at(c, 1).engine.stuckFor = 4 * time.Second
-	s.runFor(2800 * time.Millisecond)
-	s.at(c, other).engine.stuckFor = 10 * time.Second
-	s.sendTo(s.at(c, 0))
+	then(s, c)
 	s.awaitClients()
 	measured(t, "a stream waited %v for calls that it was not in", *longest)
 	s.expect(*longest < 5*time.Second, "want under 5 s")
 }
 
-func TestEnginesThatStickInTurnShareAStreamsPatience(t *testing.T) { stickInTurn(t, 2) }
+func TestEnginesThatStickInTurnShareAStreamsPatience(t *testing.T) {
+	stickInTurn(t, placement.Never, func(s *script, c *client) {
+		s.runFor(2800 * time.Millisecond)
+		s.at(c, 2).engine.stuckFor = 10 * time.Second
+	})
+}
 
-func TestAStreamGoesBackIfItsRebuildsSourceSticks(t *testing.T) { stickInTurn(t, 0) }
+// The first stage has forgotten the outputs that the lost standbys had.
+func TestAStreamGoesBackIfItsRebuildsSourceSticks(t *testing.T) {
+	stickInTurn(t, placement.Always, func(s *script, c *client) {
+		s.crash(s.spareOf(c, 1), betweenTurns, false, false)
+		s.startStage(2, 1, "", false)
+		s.runFor(800 * time.Millisecond)
+		s.at(c, 0).engine.stuckFor = 10 * time.Second
+		s.sendTo(s.at(c, 0))
+	})
+}
 
 func TestAHandoverDoesNotWaitForAStuckExport(t *testing.T) {
 	s := costly(t, oneStage)
