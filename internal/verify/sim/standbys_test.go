@@ -124,18 +124,16 @@ func TestAnExposedStreamIsSoonCopiedBesideALongPrompt(t *testing.T) {
 	s.expect(s.now-joined < 5*time.Second, "want under 5 s")
 }
 
-// The new stream takes 0.7 s to rebuild, and a fraction of a millisecond to copy.
+// The short stream takes half a second to rebuild, and the long one 12 s.
 func TestACheapCopyDoesNotWaitForAPeersRebuilds(t *testing.T) {
 	s := costly(t, oneStage, replicas(1), func(s *setup) { s.stateBytes = 32 })
-	long := s.request(longHistory, 200)
-	s.awaitTokens(long, 2)
-	s.crash(s.at(long, 0), betweenTurns, false, false)
+	s.awaitTokens(s.request(longHistory, 500), 2)
+	short := s.request(500, 300)
+	s.awaitTokens(short, 2)
+	s.crash(s.at(short, 0), betweenTurns, false, false)
 	s.startStage(1, 0, "", false)
+	s.awaitTokens(short, 10)
 	s.startStage(2, 0, "", false)
-	s.runFor(time.Second) // both race to rebuild it
-	s.startStage(3, 0, "", false)
-	s.runFor(time.Second)
-	c := s.request(700, 200)
-	s.awaitTokens(c, 20)
-	s.expect(c.stream.generation.Spare(0) != nil, "measured: the new stream has no standby")
+	s.runFor(2 * time.Second)
+	s.expect(short.stream.generation.Spare(0) != nil, "measured: the short stream has no standby")
 }
