@@ -33,3 +33,19 @@ If the killer runs on the victim's only core, it works about one time in three. 
 | Huge pages | They [stalled stages](overload.md) on these guests, and depend on the host's settings |
 | The idle scheduling class | It worked ten times in ten, but on a busy core the memory would take minutes to come free |
 | A connection that only such a thread has | It doubles the connections between gateways and stages, and its end proves no exit |
+
+## Exits that were still seen late
+
+In `large-stages`, a kill costs either about 40 ms or about 200, which is what a freeze costs. In the second case an ordinary thread has been the last. With a busy thread, five idle ones and two such tests on four shared cores, these many of 240 kills took over 10 ms to close:
+
+| The lingering threads | Late |
+| --- | --: |
+| One | 40 |
+| One that was started last | 49 |
+| One, with a `poll` of 20,000 | 21 |
+| Two, which was kept | 11 |
+| Four | 11 |
+
+An earlier count had made two threads look far worse. It compared the close with the time at which the parent saw the exit, and with two threads that often came after a millisecond too.
+
+A kill does not end a wait for the disk, so the store's writer could be last by any margin. It now has a thread of its own, with no connections. No gain from that alone was shown: two of three kills were still seen late, on a disturbed host.
