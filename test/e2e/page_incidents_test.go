@@ -168,6 +168,20 @@ func TestLivePageMissesNoStageThatIsBackUnderAnotherName(t *testing.T) {
 	page.await("that nothing is missing", func(s liveState) bool { return s.Verdict.Level == "healthy" })
 }
 
+func TestLivePageTellsADrainFromACrashThatNoGatewaySaw(t *testing.T) {
+	r, page := viewedRig(t, shape{replicas: 3, gatewayFlags: calm})
+	drained, crashed := stageName(2, 0), stageName(2, 1)
+	r.awaitFile("live-*.json", drained)
+	r.awaitFile("live-*.json", crashed)
+	r.kill("gateway/0", crashed)
+	r.run("drain", drained)
+	r.start("gateway/0")
+	state := page.await("the crash", func(s liveState) bool { return slices.Contains(s.Missing, crashed) })
+	if len(state.Missing) > 1 {
+		t.Errorf("%v are missing", state.Missing)
+	}
+}
+
 func TestASecondUpMissesNothingOfTheFirst(t *testing.T) {
 	begin(t)
 	dir := t.TempDir()

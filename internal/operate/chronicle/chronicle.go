@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"fernhollow.example/baton/directory"
 )
 
 // The limits of a chronicle. Past them the oldest entries go. Together they keep an excerpt within one frame.
@@ -39,6 +41,7 @@ type revised[T any] struct {
 // Chronicle is safe for concurrent use.
 type Chronicle struct {
 	changed chan struct{}
+	drains  map[string]directory.Epoch // see RecallDrains
 
 	mu          sync.Mutex
 	revision    uint64

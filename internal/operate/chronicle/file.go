@@ -123,6 +123,6 @@ func (c *Chronicle) loadFile(path string, savedAt, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	c.Merge(excerpt.afterItsGateway(savedAt), now)
+	c.Merge(excerpt.afterItsGateway(savedAt, c.drains), now)
 	return nil
 }

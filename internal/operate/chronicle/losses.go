@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/roster"
 )
 
@@ -90,13 +91,14 @@ func (c *Chronicle) noteExit(name string, term uint64, at time.Time) {
 
 // afterItsGateway completes an excerpt that was last saved at a time. Those that were there then
 // have gone since, unless the directory lists them, which Merge checks.
-func (e Excerpt) afterItsGateway(savedAt time.Time) Excerpt {
+func (e Excerpt) afterItsGateway(savedAt time.Time, drains map[string]directory.Epoch) Excerpt {
 	exits := Event{Kind: StageLost, Reason: exited, Began: math.MaxInt64}
 	for i, tenant := range e.Tenants {
 		if tenant.departed() {
 			continue
 		}
-		e.Tenants[i].GoneAt, e.Tenants[i].Unseen = savedAt.UnixMilli(), tenant.ExitedAt == 0
+		tenant.GoneAt, tenant.Excused = savedAt.UnixMilli(), tenant.Excused || drains[tenant.Name] == tenant.Epoch
+		e.Tenants[i] = tenant
 		if tenant.ExitedAt != 0 && !tenant.Excused {
 			tenant.Term = tenant.Epoch.Number
 			exits.Subjects = append(exits.Subjects, tenant.Subject)

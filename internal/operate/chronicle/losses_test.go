@@ -1,13 +1,11 @@
 package chronicle
 
 import (
-	"fmt"
 	"testing"
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/roster"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 const silent = "it stopped answering"
@@ -83,7 +81,7 @@ func TestAStageThatComesBackUnderAnotherNameIsNotMissing(t *testing.T) {
 	g.expectMissing(t, name(1))
 }
 
-func TestWhatWentWhileNoGatewayRanMayHaveDrained(t *testing.T) {
+func TestWhatCrashedWhileNoGatewayRanIsMissing(t *testing.T) {
 	dir, before, observer := t.TempDir(), newGateway(0), newGateway(1)
 	if err := before.save(dir, before.name); err != nil {
 		t.Fatal(err)
@@ -97,14 +95,10 @@ func TestWhatWentWhileNoGatewayRanMayHaveDrained(t *testing.T) {
 		return g
 	}
 	g := restart()
-	if missing := g.Missing(); len(missing) != 1 || !missing[0].Unseen {
-		t.Errorf("by its file alone, it misses %+v", missing)
-	}
+	g.expectMissing(t, "b")
 	observer.sees(1, gone("b"))
 	g.hears(observer)
-	if missing := g.Missing(); len(missing) != 1 || missing[0].Unseen {
-		t.Errorf("with an observer, it misses %+v", missing)
-	}
+	g.expectMissing(t, "b")
 	if err := ForgetProcesses(dir); err != nil {
 		t.Fatal(err)
 	}
@@ -132,16 +126,17 @@ func TestAStageThatDrainedAfterTheLastSaveIsNotMissing(t *testing.T) {
 	if err := before.save(dir, before.name); err != nil {
 		t.Fatal(err)
 	}
-	g := gateway{Chronicle: New()}
-	g.sees(0, claim("a", 1, false), claim("gateway/0", 9, false), claim("gateway/1", 4, false))
-	verdict := g.load(dir, origin)
-	if verdict != nil {
-		t.Fatal(verdict)
+	restart := func(drained uint64) gateway {
+		g := gateway{Chronicle: New()}
+		g.sees(0, claim("a", 1, false), claim("gateway/0", 9, false), claim("gateway/1", 4, false))
+		g.RecallDrains(map[string]directory.Epoch{"b": claim("b", drained, true).Epoch})
+		if err := g.load(dir, origin); err != nil {
+			t.Fatal(err)
+		}
+		return g
 	}
-	if missing := g.Missing(); len(missing) > 0 {
-		verdict = fmt.Errorf("it misses %+v", missing)
-	}
-	known.Fails(t, "unseen-drain-is-missing", verdict)
+	restart(2).expectMissing(t)
+	restart(1).expectMissing(t, "b") // only an earlier holder of the name drained
 }
 
 func TestAProcessThatIsBackUnderAnotherNameIsNotMissing(t *testing.T) {

@@ -23,8 +23,6 @@ type Tenant struct {
 	URL     string          `json:"url,omitempty"`
 	// Excused means that it drained, or that an operator does not expect it back.
 	Excused bool `json:"excused,omitempty"`
-	// Unseen means that no gateway saw it go, so it may have drained.
-	Unseen bool `json:"unseen,omitempty"`
 	// ExitedAt is when this gateway saw it exit, which is a lease before the directory knows. Otherwise it is 0.
 	ExitedAt int64 `json:"exitedAt,omitempty"`
 	// GoneAt is 0 while it holds the name.
@@ -40,7 +38,7 @@ func (t Tenant) supersedes(known Tenant) bool {
 		return false
 	}
 	if t.Epoch == known.Epoch {
-		return !known.Excused && (t.Excused || known.Unseen && !t.Unseen)
+		return !known.Excused && t.Excused
 	}
 	return t.Epoch.Incarnation != known.Epoch.Incarnation || t.Epoch.Number > known.Epoch.Number
 }
@@ -103,6 +101,9 @@ func (c *Chronicle) Drained(name string, epoch uint64) bool {
 	tenant := c.tenant(name)
 	return tenant.Epoch.Number == epoch && tenant.Excused
 }
+
+// RecallDrains takes the directory's notes of drains, some of which no gateway may have seen. It must come before Keep.
+func (c *Chronicle) RecallDrains(drains map[string]directory.Epoch) { c.drains = drains }
 
 // Excuse stops expecting processes back. It passes over names that are not missing.
 func (c *Chronicle) Excuse(names []string) {

@@ -101,7 +101,7 @@ func (d *Dashboard) Start(ctx context.Context, config Config) http.Handler {
 	go config.Node.Directory.Watch(ctx, "", func(changes []directory.Change) {
 		d.apply(changes)
 		viewed.Do(func() {
-			go d.chronicle.Keep(ctx, config.Dir, config.Gateway.Name(), config.Node.Logger)
+			go d.keepChronicle(ctx, config.Gateway.Name())
 			go d.keepPulse(pulsing)
 			go d.keepInTouch(ctx)
 			go d.watchMembers(ctx)
@@ -114,6 +114,18 @@ func (d *Dashboard) Start(ctx context.Context, config Config) http.Handler {
 	mux.HandleFunc("POST /live/dismiss", d.serveDismissal)
 	mux.HandleFunc("POST /live/generate", d.serveGeneration)
 	return mux
+}
+
+func (d *Dashboard) keepChronicle(ctx context.Context, gateway string) {
+	logger := d.config.Node.Logger
+	if store, ok := d.config.Node.Directory.(directory.DrainStore); ok {
+		drains, err := store.Drains(ctx)
+		if err != nil {
+			logger.Warn("the live page may take earlier drains for losses", "error", err)
+		}
+		d.chronicle.RecallDrains(drains)
+	}
+	d.chronicle.Keep(ctx, d.config.Dir, gateway, logger)
 }
 
 func (d *Dashboard) keepPulse(ctx context.Context) {

@@ -27,8 +27,6 @@ type state struct {
 	Stale   bool          `json:"stale"`
 	// Missing are the names that can be dismissed.
 	Missing []string `json:"missing"`
-	// unseen are those of them that went while no gateway was watching.
-	unseen []string
 
 	Exposed         int                  `json:"exposed"`
 	TokensPerSecond uint64               `json:"tokensPerSecond"`
@@ -120,9 +118,6 @@ func (s *state) addMissing(missing []chronicle.Tenant) {
 			continue
 		}
 		s.Missing = append(s.Missing, tenant.Name)
-		if tenant.Unseen {
-			s.unseen = append(s.unseen, tenant.Name)
-		}
 		row := status.Process{
 			Name: tenant.Name, State: status.Gone, Host: tenant.Host, PID: tenant.PID,
 			Epoch: tenant.Epoch.Number, Replica: tenant.Replica, Stage: tenant.Stage,

@@ -33,7 +33,7 @@ func judge(s state, conditions map[string]*condition) verdict {
 	if !down || len(outages) == 0 { // otherwise gateways only repeat the outage
 		reasons = append(reasons, refusalsOf(conditions)...)
 	}
-	reasons = slices.Concat(reasons, s.missing(s.Cluster.Gateways, "gateways"), s.missing(s.Cluster.Endpoints, "stages"),
+	reasons = slices.Concat(reasons, missing(s.Cluster.Gateways, "gateways"), missing(s.Cluster.Endpoints, "stages"),
 		s.Cluster.Faults(), recentHarm(s))
 	if !down {
 		reasons = append(reasons, lastHolders(s.Cluster.Endpoints)...)
@@ -79,16 +79,12 @@ func refusalsOf(conditions map[string]*condition) (sentences []string) {
 }
 
 // missing leaves those with a reason to the report's own faults.
-func (s state) missing(rows []status.Process, plural string) []string {
+func missing(rows []status.Process, plural string) []string {
 	gone := slices.DeleteFunc(slices.Clone(rows), func(p status.Process) bool { return p.State != status.Gone || p.Reason != "" })
 	if len(gone) == 0 {
 		return nil
 	}
-	predicate := "missing"
-	if !slices.ContainsFunc(gone, func(p status.Process) bool { return !slices.Contains(s.unseen, p.Name) }) {
-		predicate += ", or drained while no gateway was watching"
-	}
-	return []string{status.Sentence(gone, plural, predicate)}
+	return []string{status.Sentence(gone, plural, "missing")}
 }
 
 // lastHolders names the stages that the loss of one process would take down.

@@ -41,9 +41,6 @@ func TestTheVerdictSaysHowBadItIsAndWhy(t *testing.T) {
 		"down: no replica serves stage 0; m/r0/s0 and m/r1/s0 on a and b are missing": func(s *state, _ conditions) {
 			s.Cluster.Endpoints[0].State, s.Cluster.Endpoints[1].State = status.Gone, status.Gone
 		},
-		"down: no replica serves stage 0; m/r0/s0 and m/r1/s0 on a and b are missing, or drained while no gateway was watching": func(s *state, _ conditions) {
-			s.Cluster.Endpoints[0].State, s.Cluster.Endpoints[1].State, s.unseen = status.Gone, status.Gone, []string{"m/r0/s0", "m/r1/s0"}
-		},
 		"down: gateway/0 and gateway/1 are refusing every request": func(_ *state, c conditions) {
 			c["gateway/0"].Trouble, c["gateway/1"].Trouble = chronicle.Outage, chronicle.Outage
 		},
