@@ -131,7 +131,11 @@ func (p *process) announceDrain(ctx context.Context) {
 	announce := func() {
 		ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 		defer cancel()
-		if err := p.node.Announce(ctx, roster.MarkDraining); err != nil {
+		err := p.node.Announce(ctx, roster.MarkDraining)
+		if err == nil {
+			err = p.noteDrain(ctx)
+		}
+		if err != nil {
 			p.config.Logger.Warn("the directory does not know of the drain", "error", err)
 		}
 	}
@@ -141,6 +145,15 @@ func (p *process) announceDrain(ctx context.Context) {
 		announce()
 	}
 	time.Sleep(noticeTime)
+}
+
+// noteDrain is for gateways that start later. They expect back only the holders of public names.
+func (p *process) noteDrain(ctx context.Context) error {
+	name := p.node.Name()
+	if store, ok := p.config.Directory.(directory.DrainStore); ok && name == roster.PublicName(name) {
+		return store.NoteDrain(ctx, name, p.node.Epoch())
+	}
+	return nil
 }
 
 // finish ends the process, once its node has stopped.

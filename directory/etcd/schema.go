@@ -25,6 +25,7 @@ import (
 //	closed            as a heartbeat; exists while a directory that has forgotten waits for the jurors from before
 //	roll              a jury.Roll of those
 //	controls          the operators' cordons and shares, with a version of their own; outlasts eras
+//	drained/NAME      the epoch of the name's last holder that drained
 //	names/NAME        a storedRecord; the revision that created it, plus its lift, is the epoch's number
 //	beats/NAME#TOKEN  the heartbeat: "LEASE LOAD", with the lease in nanoseconds
 //	  ...TOKEN.KEY    one that has replaced it; with a jury, "RIDEOUT LOAD LEASE JUROR,JUROR"
