@@ -219,13 +219,13 @@ func (s *summary) commonest(what string, counts map[string]int) {
 }
 
 func (r *replay) printTimeline(out io.Writer) {
-	fmt.Fprintln(out, " from streams  steps/s  extra p50    p99    max  first p99 refused failed failovers handovers redone  rebuilt   copied busy% most")
+	fmt.Fprintln(out, " from streams  steps/s  extra p50    p99    max  first p99 refused failed failovers handovers redone  rebuilt   copied busy% most  frames pairs")
 	for from := seconds(0); from+1 <= r.file.Duration; from++ {
 		seen, a, b := r.waits.between(from, from+1), r.sampleAt(from), r.sampleAt(from+1)
 		busy, most := r.busy(r.stageHosts, from, from+1)
-		fmt.Fprintf(out, "%4.0fs %7d %8.0f %10.1f %6.0f %6.0f %10.0f %7d %6d %9d %9d %6d %8d %8d %5.0f %4.0f\n",
+		fmt.Fprintf(out, "%4.0fs %7d %8.0f %10.1f %6.0f %6.0f %10.0f %7d %6d %9d %9d %6d %8d %8d %5.0f %4.0f %7d %5d\n",
 			from, b.streams, r.stepRate(&seen, 1), ms(seen.extras.quantile(0.5)), ms(seen.extras.quantile(0.99)), ms(seen.extras.worst),
 			ms(quantile(seen.firsts, 0.99)), seen.endings[refused], seen.endings[failed],
-			b.failovers-a.failovers, b.handovers-a.handovers, b.redone-a.redone, b.rebuilt-a.rebuilt, b.copied-a.copied, busy, most)
+			b.failovers-a.failovers, b.handovers-a.handovers, b.redone-a.redone, b.rebuilt-a.rebuilt, b.copied-a.copied, busy, most, b.frames-a.frames, b.pairs)
 	}
 }
