@@ -192,6 +192,9 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		Known: known, Positions: positions, Expected: min(positions, max(len(r.Prompt)+int(a.output), known+1)),
 		Extras: r.Extras(), LikelyNotes: s.LikelyNotes(r), FieldBytes: len(r.Sampling.Fields), Accepted: r.Resumed, Overload: a.overload(),
 	}
+	if r.Overflow { // this cell's answers say nothing of another's, and its own clients must not pay for a wrong guess
+		request.Expected = positions
+	}
 	request.Growth = a.growthOf(&plan{prompt: len(r.Prompt), expected: request.Expected, positions: positions}, known).total()
 	s.visit(r.Earlier, now)
 	s.findWarm(&request, r.Earlier, r.Names.Chunks, now)

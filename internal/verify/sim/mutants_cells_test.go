@@ -34,6 +34,9 @@ var cellsMutants = []policyMutant{
 	{"room to spare", "TestFloodOverflowsOnlyIntoRoomToSpare", []patch{
 		{"gateway/steer/bids.go", "overflowLeeway = -0.2", "overflowLeeway = 1"},
 	}},
+	{"overflow reserves its limit", "TestAFloodLeavesAnotherCellMemoryForItsOwn", []patch{
+		{"gateway/steer/admission.go", "request.Expected = positions", ""},
+	}},
 	{"no wait for a slow cell", "TestSlowCellDoesNotDelayTheOthersRequests", []patch{
 		{"gateway/relay/backs.go", "b.delay <= bidTime && ", ""},
 	}},

@@ -1,17 +1,15 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
 
 // Memory is the limit, and a stage holds about 30 of the flood's requests. Their answers are longer than the earlier ones.
-func TestKnownAFloodTakesAnotherCellsLastMemory(t *testing.T) {
+func TestAFloodLeavesAnotherCellMemoryForItsOwn(t *testing.T) {
 	const prompt, tokens = 600, 300
 	s := newCells(t, func(s *setup) {
 		s.cost, s.stateBytes, s.activationBytes = 10*time.Microsecond, 256, 64
@@ -35,11 +33,10 @@ func TestKnownAFloodTakesAnotherCellsLastMemory(t *testing.T) {
 		}
 	}
 	s.runFor(9 * time.Second)
-	var verdict error
 	for _, c := range own {
-		if c.refused {
-			verdict = fmt.Errorf("the other cell refused its own client: %w", c.err)
-		}
+		s.expect(!c.refused, "the other cell refused its own client: %v", c.err)
 	}
-	known.Fails(t, "flood-fills-other-cell", verdict)
+	overflowed := s.gatewaysOf(1)[0].owner.Stats().RelayedToRoom
+	measured(t, "%d requests overflowed", overflowed)
+	s.expect(overflowed > 100, "too few")
 }
