@@ -34,7 +34,6 @@ type scope struct {
 	borrowed []int          // by stage: from how many of the next cells
 	// visited has the cells in which resumes seek their state, with the time of the latest.
 	visited map[int]clock.Time
-	foreign int // listed holders
 }
 
 func newScope(size cells.Size, stages int) scope {
@@ -172,20 +171,13 @@ func (s *Gateway) tendScope(now clock.Time) {
 		s.listWanted(now)
 		s.settleView(now)
 	}
-	s.unrouted = slices.DeleteFunc(s.unrouted, func(g *owner.Generation) bool { return g.Routed() || g.Ended() })
-	for _, g := range s.unrouted {
-		s.noteChange(g)
-	}
 }
 
 func (s *Gateway) markForeign() {
 	c, onHost := &s.scope, map[string]int{}
-	c.foreign = 0
 	for _, l := range s.view.listed {
 		onHost[l.Host] += l.names
-		if l.Foreign = !c.uses(l.process); l.Foreign {
-			c.foreign++
-		}
+		l.Foreign = !c.uses(l.process)
 	}
 	for _, l := range s.view.listed {
 		l.Unlisted = c.StagesOn(l.Host) - onHost[l.Host]
@@ -255,14 +247,4 @@ func (s *Gateway) visitCells(sought []int, now clock.Time) {
 		s.listWanted(now)
 		s.settleView(now)
 	}
-}
-
-// awaitsVisit reports whether a resume must wait for the first answer of a foreign holder that its cursor names.
-func (s *Gateway) awaitsVisit(g *owner.Generation, now clock.Time) bool {
-	for stage := 0; stage < s.config.Spec.Stages && s.scope.foreign > 0; stage++ {
-		if h, _ := s.earlierHolders(g.Earlier(), stage); h != nil && h.Foreign && listingOf(peerOf(h)).expected(now) {
-			return true
-		}
-	}
-	return false
 }

@@ -95,7 +95,7 @@ type Gateway struct {
 	introductions introductions
 
 	changed          []*owner.Generation
-	unrouted         []*owner.Generation // see awaitsVisit
+	unrouted         []*owner.Generation // see unrouted.go
 	linkLines        []*linkLine
 	round            round
 	tickedAt, tickAt clock.Time
@@ -134,7 +134,7 @@ func New(config Config) *Gateway {
 // Start gives the gateway the links of a new instance. Generations that outlived the last one go on
 // as a client's resume would: under new ids, from the state that stages still hold.
 func (s *Gateway) Start(links *link.Table) {
-	s.links, s.tickAt = links, 0
+	s.links, s.tickAt, s.unrouted = links, 0, s.Generations()
 	s.Owner.Start(links)
 	s.health.Start(links)
 	s.Relay.Start(links)
@@ -150,6 +150,7 @@ func (s *Gateway) Tick(now clock.Time) {
 	due := now >= s.lookAt()
 	if due {
 		s.tendScope(now)
+		s.tendUnrouted()
 		s.lookAtHolders(now)
 	}
 	s.Owner.Tick(now)

@@ -43,6 +43,12 @@ var cellsMutants = []policyMutant{
 	{"results wait for a frozen front", "TestRelayedStreamGoesOnAfterItsFrontsPause", []patch{
 		{"stage/holder/remnants.go", "if m.HeldUp {", "if false {"},
 	}},
+	{"routes at once after a pause", "TestStreamsGoOnSoonAfterTheirGatewayWakes", []patch{
+		{"gateway/steer/steer.go", "s.tendUnrouted()", ""},
+	}},
+	{"a route waits for its holders' first answer", "TestStreamsGoOnSoonAfterTheirGatewayWakes", []patch{
+		{"gateway/steer/unrouted.go", "h.HeardAt > 0", "true"},
+	}},
 	{"a silent front", "TestRelayedGenerationEndsWithItsFront", []patch{
 		{"gateway/relay/fronts.go", "frontSilence = 1800", "frontSilence = 2100"},
 	}},
