@@ -80,7 +80,7 @@ type Holder struct {
 	Reason  string
 	// Barred is the reason for that verdict, or "".
 	Barred string
-	// ServingSince is when the holder last came back, with nothing to do.
+	// ServingSince is when the holder last came back, with nothing to do. Package placement may put it earlier.
 	ServingSince clock.Time
 	// Speed is its engine's as a multiple of the stage's mean, or 0 if that is unknown. Package placement keeps it.
 	Speed float64

@@ -196,6 +196,7 @@ func (f *Fleet) Survey(now clock.Time) {
 	}
 	backlogs := make([]time.Duration, 0, len(f.ring))
 	for _, r := range f.ring {
+		r.shareWarmUp()
 		r.crowding = 0
 		own := time.Duration(0)
 		for stage := range r.stages {

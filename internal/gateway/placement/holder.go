@@ -27,6 +27,22 @@ func (f *Fleet) load(h *Holder, now clock.Time) float64 {
 	return float64(Live(h))/speed(h) + cold*f.usualLoad
 }
 
+// shareWarmUp spares a stage the warm-up if its replica has had it. The other stages already bound its share of
+// the prompts, and meanwhile its streams would stay scattered and its gateways turn to other replicas.
+func (r *Replica) shareWarmUp() {
+	since := clock.Never
+	for stage := range r.stages {
+		if h := r.At(stage); h != nil {
+			since = min(since, h.ServingSince)
+		}
+	}
+	for stage := range r.stages {
+		if h := r.At(stage); h != nil {
+			h.ServingSince = since
+		}
+	}
+}
+
 // drained is how much of some reported work a holder still has, given the report's age.
 func drained(h *Holder, work time.Duration, now clock.Time) time.Duration {
 	if h.Link.Running() > 0 {

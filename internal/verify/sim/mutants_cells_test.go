@@ -49,6 +49,9 @@ var cellsMutants = []policyMutant{
 	{"a route waits for its holders' first answer", "TestStreamsGoOnSoonAfterTheirGatewayWakes", []patch{
 		{"gateway/steer/unrouted.go", "h.HeardAt > 0", "true"},
 	}},
+	{"a replica warms up once", "TestStreamsComeHomeSoonAfterAStagesRestart", []patch{
+		{"gateway/placement/fleet.go", "r.shareWarmUp()", ""},
+	}},
 	{"a silent front", "TestRelayedGenerationEndsWithItsFront", []patch{
 		{"gateway/relay/fronts.go", "frontSilence = 1800", "frontSilence = 2100"},
 	}},
