@@ -7,6 +7,12 @@ import (
 
 // The pause outlasts the lease, so the gateway wakes as a new instance with no links. Its clients cannot resume.
 func TestStreamsGoOnSoonAfterTheirGatewayWakes(t *testing.T) {
+	t.Run("all answer", func(t *testing.T) { wakeGateway(t, 0) })
+	t.Run("one holder is late", func(t *testing.T) { wakeGateway(t, 200*time.Millisecond) })
+}
+
+func wakeGateway(t *testing.T, late time.Duration) {
+	t.Helper()
 	t.Parallel()
 	s := newScript(t, replicas(12), func(s *setup) { s.hosts, s.cost, s.maxPositions = 12, 20*time.Microsecond, 2000 })
 	for range 60 {
@@ -17,7 +23,7 @@ func TestStreamsGoOnSoonAfterTheirGatewayWakes(t *testing.T) {
 	thaw := s.freeze(s.gateway(), betweenTurns, false)
 	s.runFor(4 * time.Second)
 	thaw()
-	s.freezeFor(lateToAnswer, betweenTurns, 70*time.Millisecond)
+	s.freezeFor(lateToAnswer, betweenTurns, late)
 	woke, had := s.now, map[*client]int{}
 	for _, c := range s.clients {
 		had[c] = len(c.request.Seen)
@@ -27,7 +33,7 @@ func TestStreamsGoOnSoonAfterTheirGatewayWakes(t *testing.T) {
 	}
 	took := s.now - woke
 	measured(t, "the last stream went on %v after the pause", took)
-	s.expect(took < 150*time.Millisecond, "want half of the 300 ms that real processes get")
+	s.expect(took < late+150*time.Millisecond, "want half of the 300 ms that real processes get")
 	figures := s.finish()
 	s.expect(figures.Generations == 2*len(s.clients), "%d streams took %d routes, want one before the pause and one after", len(s.clients), figures.Generations)
 }
