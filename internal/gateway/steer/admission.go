@@ -238,9 +238,7 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		planOf(g).repeated = s.earnCredit(r, request.Saved())
 	}
 	planOf(g).indexed = s.running.Add(g, wire.PromptKeys(s.config.Spec, r.Names.Chunks, len(r.Prompt)))
-	if s.awaitsHolders(g, now) {
-		s.unrouted = append(s.unrouted, g)
-	} else if !s.holdLaunch(g, now) {
+	if !s.holdLaunch(g, now) {
 		s.launch(g, home, &request, now)
 	}
 	s.tickBy(now+tickEvery, now)
@@ -276,9 +274,6 @@ func (s *Gateway) launch(g *owner.Generation, home *placement.Replica, request *
 
 // relaunch routes a generation that has lost its route, as when it outlived the gateway's last instance.
 func (s *Gateway) relaunch(g *owner.Generation, now clock.Time) {
-	if s.awaitsHolders(g, now) {
-		return
-	}
 	p := planOf(g)
 	request := placement.Request{Known: g.Length(), Expected: p.expected, Positions: p.positions, Extras: p.extras, Accepted: true}
 	s.findWarm(&request, g.Earlier(), nil, now)

@@ -95,7 +95,7 @@ type Gateway struct {
 	introductions introductions
 
 	changed          []*owner.Generation
-	unrouted         []*owner.Generation // see unrouted.go
+	unrouted         []*owner.Generation // see tendUnrouted
 	linkLines        []*linkLine
 	round            round
 	tickedAt, tickAt clock.Time
@@ -150,7 +150,7 @@ func (s *Gateway) Tick(now clock.Time) {
 	due := now >= s.lookAt()
 	if due {
 		s.tendScope(now)
-		s.tendUnrouted()
+		s.tendUnrouted(now)
 		s.lookAtHolders(now)
 	}
 	s.Owner.Tick(now)

@@ -44,10 +44,7 @@ var cellsMutants = []policyMutant{
 		{"stage/holder/remnants.go", "if m.HeldUp {", "if false {"},
 	}},
 	{"routes at once after a pause", "TestStreamsGoOnSoonAfterTheirGatewayWakes", []patch{
-		{"gateway/steer/steer.go", "s.tendUnrouted()", ""},
-	}},
-	{"a route waits for its holders' first answer", "TestStreamsGoOnSoonAfterTheirGatewayWakes", []patch{
-		{"gateway/steer/unrouted.go", "h.HeardAt > 0", "true"},
+		{"gateway/steer/steer.go", "s.tendUnrouted(now)", ""},
 	}},
 	{"a replica warms up once", "TestStreamsComeHomeSoonAfterAStagesRestart", []patch{
 		{"gateway/placement/fleet.go", "r.shareWarmUp()", ""},
