@@ -25,8 +25,10 @@ type request struct {
 	onlyCounts      bool // it will not run, so its prompt may have any length
 	stops           [][]byte
 	stopTokens      []model.Token
-	hasNames        bool // some message has a name
-	packed          bool // the prompt came as the tokens that an earlier stream gave
+	hasNames        bool       // some message has a name
+	packed          bool       // the prompt came as the tokens that an earlier stream gave
+	ceiling         baton.Tier // the highest that it allows
+	namesTier       bool
 	logprobs        bool
 	topLogprobs     int
 	tokenIDs        bool
@@ -60,6 +62,7 @@ func (r *request) read(f *fields, spec model.Spec, tokenizer model.Tokenizer) er
 	r.IgnoreEndOfText = f.boolean("ignore_eos")
 	r.Sampling = readSampling(f)
 	r.CacheSalt = readSalt(f)
+	r.readTier(f)
 	r.stops = readStops(f)
 	r.readStreamOptions(f)
 	r.readFields(f, &spec, tokenizer)

@@ -35,7 +35,7 @@ var cellsMutants = []policyMutant{
 		{"gateway/steer/bids.go", "overflowLeeway = -0.2", "overflowLeeway = 1"},
 	}},
 	{"overflow reserves its limit", "TestAFloodLeavesAnotherCellMemoryForItsOwn", []patch{
-		{"gateway/steer/admission.go", "request.Expected = positions", ""},
+		{"gateway/steer/admission.go", "request.Expected, request.Growth = positions, 0", ""},
 	}},
 	{"no wait for a slow cell", "TestSlowCellDoesNotDelayTheOthersRequests", []patch{
 		{"gateway/relay/backs.go", "b.delay <= bidTime && ", ""},
