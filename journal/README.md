@@ -15,6 +15,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Evidence of an exit, and handshakes that cannot be relayed](evidence-of-exit.md)
 - [The data plane: one system call each way, and nothing held while idle](data-plane.md)
 - [Hooks that cannot deadlock a gateway](hooks.md)
+- [Calls on endpoints](endpoint-calls.md)
 
 ## Noticing failures
 
@@ -54,6 +55,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Preempting a generation at rest](preempting-at-rest.md)
 - [Large state, and conversations between turns](catching-up.md)
 - [Dividing the fleet into cells](dividing-into-cells.md)
+- [Second faults, and what no copy can cover](second-faults.md)
 
 ## The directory
 
@@ -68,6 +70,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [A name server's trouble](name-servers.md)
 - [Leases that a jury extends](jury.md)
 - [Ending a stream that may run beside its resume](both-sides-of-a-partition.md)
+- [Starting with no directory, and meeting a second one](guests.md)
 
 ## HTTP and resumes
 
@@ -105,6 +108,8 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Changing API keys](changing-api-keys.md)
 - [Changing the cluster's key](changing-the-cluster-key.md)
 - [Cordons and shares that need no restart](live-control.md)
+- [The Helm chart](helm-chart.md)
+- [Traces by OpenTelemetry, and counting tokens](telemetry.md)
 
 ## Checking the promises
 
