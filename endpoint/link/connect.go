@@ -25,13 +25,14 @@ func (t *Table) Connected(conn ConnID, now clock.Time) {
 	if s == nil {
 		return
 	}
-	if conn == s.rival {
-		s.conn, s.rival, s.up, s.connAt = conn, s.conn, false, now
+	if conn == s.rival { // the old one is heard until the welcome
+		s.conn, s.rival, s.up = conn, s.conn, false
 		s.attempt++
 		t.Stats.Reconnects++
+	} else {
+		t.hangUp(&s.rival)
 	}
-	t.hangUp(&s.rival)
-	s.greetedOn = conn
+	s.greetedOn, s.connAt = conn, now
 	s.sendGreeting(frameHello, now)
 }
 
@@ -239,6 +240,7 @@ func (s *Session) establish(g *greeting, now clock.Time) {
 	if g.from.Identity != s.peer.Identity {
 		s.provenUntil = 0 // a proof is for one name
 	}
+	s.table.hangUp(&s.rival)
 	s.peer, s.up, s.everUp, s.connAt, s.heardAt = g.from, true, true, now, now
 	s.juror, s.nonce, s.nonceAt, s.regreeting, s.askStands = g.juror, g.sentAt, now, false, false
 	if s.out.ack(g.received) {

@@ -28,11 +28,15 @@ func (t *Table) DirectoryIsLate(now clock.Time) bool {
 // Juror describes the peer. Its ID is 0 if the peer is none.
 func (s *Session) Juror() directory.Juror { return s.juror }
 
+// PeerRetired reports whether the peer's goodbye was to the whole cluster.
+func (s *Session) PeerRetired() bool { return s.retired }
+
 // SendToCourt sends a message at once, ahead of those that are queued. It is lost if there is no connection.
 func (s *Session) SendToCourt(message []byte) {
 	if !s.up || s.closed {
 		return
 	}
+	s.table.Stats.ToCourts++
 	s.table.network.Send(s.conn, [][]byte{append([]byte{frameCourt}, message...)})
 	if s.User == s.table.court { // nothing else uses the session, or would find it stalled
 		s.usedAt = s.table.now

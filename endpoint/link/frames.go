@@ -28,7 +28,7 @@ const (
 	frameData    = 4  // header, then messages, each a 4-byte length and that many bytes; with none, a probe
 	frameAck     = 5  // header
 	frameAsk     = 6  // header; the sender wants a fresh lease proof
-	frameBye     = 7  // header; numbered like data, and the last
+	frameBye     = 7  // header, then one byte if the sender has retired; numbered like data, and the last
 	frameFlight  = 8  // as frameData, to be acknowledged at once
 	frameCheck   = 9  // check; not numbered, and so not sent again
 	frameFinding = 10 // finding; likewise

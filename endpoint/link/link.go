@@ -43,10 +43,10 @@ const (
 	idleSweepEvery = 5 * time.Second
 	maxTickGap     = 160 * time.Millisecond
 	minStall       = time.Second
-	// A new connection costs far more than a frame, and is no cure for a peer that is only slow. So for
-	// hangUpMemory after one has been tried, a stall must last slowStall.
+	// A new connection costs far more than a frame, and is no cure for a peer that is only slow. So one is tried
+	// beside a stalled one only once in rivalEvery, and that is kept until slowStall.
 	slowStall      = 4 * time.Second
-	hangUpMemory   = 30 * time.Second
+	rivalEvery     = 30 * time.Second
 	connectTimeout = 3 * time.Second
 	redialStep     = 10 * time.Millisecond
 	maxRedialWait  = 500 * time.Millisecond
@@ -116,4 +116,6 @@ type Stats struct {
 	Refusals uint64
 	// FramesHeld arrived with no live lease proof, and waited for one or for their session's end.
 	FramesHeld uint64
+	// ToCourts counts the messages sent to peers' courts.
+	ToCourts uint64
 }

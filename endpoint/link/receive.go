@@ -16,6 +16,8 @@ func (t *Table) Received(conn ConnID, frame []byte, now clock.Time) {
 		t.takeSuspectsAnswer(t.probeOn(conn), frame)
 	case s == nil:
 		t.greet(conn, frame, now)
+	case conn == s.rival:
+		s.takeOvertaken(frame, now)
 	case !s.up:
 		s.takeAnswer(frame, now)
 	case len(frame) > 0 && frame[0] == frameCheck:
@@ -31,19 +33,17 @@ func (t *Table) Received(conn ConnID, frame []byte, now clock.Time) {
 
 func (s *Session) takeFrame(frame []byte, now clock.Time) {
 	t := s.table
-	var h header
-	t.codec.StartReading(frame)
-	h.fields(&t.codec)
-	body := t.codec.Rest()
+	h, body, ok := s.readHeader(frame)
 	numbered := h.kind == frameData || h.kind == frameFlight || h.kind == frameBye
 	expected := s.received
 	if numbered {
 		expected++
 	}
-	if t.codec.Err() != nil || h.kind < frameData || h.kind > frameFlight || h.sequence > expected || h.received > s.sent {
+	if !ok || h.sequence > expected {
 		s.disconnect(now) // a frame is missing or broken; a new connection sends it again
 		return
 	}
+	t.hangUp(&s.rival)
 	s.takeHeader(&h, now)
 	if s.closed {
 		if s.out.bytes == 0 || h.kind == frameBye {
@@ -59,6 +59,7 @@ func (s *Session) takeFrame(frame []byte, now clock.Time) {
 	}
 	s.received++
 	if h.kind == frameBye {
+		s.retired = len(body) > 0
 		s.takeBye(now)
 		return
 	}
@@ -71,7 +72,7 @@ func (s *Session) takeFrame(frame []byte, now clock.Time) {
 	}
 	t.busy, s.usedAt = true, now
 	s.unacked += len(frame)
-	if h.kind == frameFlight || s.unacked >= ackBytes || now-s.unackedAt >= ackDelay {
+	if h.kind == frameFlight || s.unacked >= ackBytes || s.ackIsDue(now) {
 		s.acknowledge()
 	}
 	if len(s.held) == 0 && s.Proven(now) {
@@ -86,9 +87,23 @@ func (s *Session) takeFrame(frame []byte, now clock.Time) {
 	}
 }
 
+// takeOvertaken takes only the signs of life from a connection that a new one replaces. That will carry the messages again.
+func (s *Session) takeOvertaken(frame []byte, now clock.Time) {
+	if h, _, ok := s.readHeader(frame); ok {
+		s.takeHeader(&h, now)
+	}
+}
+
+func (s *Session) readHeader(frame []byte) (h header, body []byte, ok bool) {
+	c := &s.table.codec
+	c.StartReading(frame)
+	h.fields(c)
+	known := h.kind >= frameData && h.kind <= frameFlight
+	return h, c.Rest(), c.Err() == nil && known && h.received <= s.sent
+}
+
 func (s *Session) takeHeader(h *header, now clock.Time) {
 	s.heardAt, s.failures = now, 0
-	s.table.hangUp(&s.rival)
 	s.offset.add(h, s.spokeAt, now)
 	if h.sentAt > s.nonce {
 		s.nonce, s.nonceAt = h.sentAt, now

@@ -20,18 +20,18 @@ type Session struct {
 	peer   Peer // who the other side last said that it is
 	juror  directory.Juror
 
-	conn       ConnID // 0 if there is none
-	rival      ConnID // see TryNewConnection
-	greetedOn  ConnID // the last to carry our hello
-	up         bool   // the greetings are done
-	regreeting bool   // we hung up to greet under a new name
+	conn       ConnID     // 0 if there is none
+	rival      ConnID     // see TryNewConnection
+	rivalFrom  clock.Time // the earliest for a stall
+	greetedOn  ConnID     // the last to carry our hello
+	up         bool       // the greetings are done
+	regreeting bool       // we hung up to greet under a new name
 	everUp     bool
 	attempt    uint32
-	connAt     clock.Time // when conn was made, or lost
-	brokenAt   clock.Time // when the network last ended one
-	failures   int        // connections since a frame last arrived
-	hungUpAt   clock.Time // when conn was last given up for a stall, or 0
-	lastStall  time.Duration
+	connAt     clock.Time    // when conn was made, or lost
+	brokenAt   clock.Time    // when the network last ended one
+	failures   int           // connections since a frame last arrived
+	lastStall  time.Duration // for which conn was last given up
 	vouch      bool
 	watch      ConnID
 	exitedAt   clock.Time // when the watch saw the peer end, or 0
@@ -39,6 +39,7 @@ type Session struct {
 	patient    bool // see Persist
 	usedAt     clock.Time
 	closed     bool
+	retired    bool // see PeerRetired
 	removed    bool
 	dirty      bool
 	postponed  bool
@@ -53,6 +54,7 @@ type Session struct {
 	received    uint64
 	unacked     int // bytes received since the last frame that we sent
 	unackedAt   clock.Time
+	speaksBy    clock.Time // see WillSend
 	owesAck     bool
 	heardAt     clock.Time
 	lapsedAt    clock.Time // since when frames have shown that the peer has no lease, or 0
@@ -114,6 +116,11 @@ func (s *Session) acknowledge() {
 	s.owesAck = true
 	s.touch()
 }
+
+// WillSend says that a message will be sent by some time, so that acknowledgements can wait for it. It must be well within a second.
+func (s *Session) WillSend(by clock.Time) { s.speaksBy = by }
+
+func (s *Session) ackIsDue(now clock.Time) bool { return now >= max(s.unackedAt+ackDelay, s.speaksBy) }
 
 // probe sends a frame, and sees to it that one awaits an acknowledgement. That is how a dialer that
 // only reads finds out that its connection is broken, or that nothing gets through.
@@ -244,7 +251,9 @@ func (s *Session) Close() {
 		return
 	}
 	s.out.closeFrame()
-	s.out.reserve(frameBye, 0)
+	if s.out.reserve(frameBye, 0); s.table.retired {
+		s.out.reserve(frameBye, 1)[0] = 1
+	}
 	s.touch()
 	s.closed, s.held, s.wantsProof = true, nil, false
 	s.table.uncache(s)

@@ -74,6 +74,7 @@ func (s *Session) reliedOn() bool { return s.dialer && s.users > 0 }
 func (s *Session) sweep(now clock.Time) {
 	t := s.table
 	sinceConn := now - max(s.connAt, t.awakeAt)
+	stall := min(sinceConn, s.Waiting(now))
 	unused := s.dialer && s.users == 0
 	switch {
 	case s.exitedAt > 0 && now < s.exitedAt+lastWordsTime:
@@ -93,15 +94,18 @@ func (s *Session) sweep(now clock.Time) {
 		s.redial(now)
 	case !s.up && sinceConn > connectTimeout:
 		s.disconnect(now)
-	case s.up && min(sinceConn, s.Waiting(now)) > s.hangUpAfter(now):
-		s.hungUpAt, s.lastStall = now, s.hangUpAfter(now)
+	case s.up && stall > s.hangUpAfter():
+		s.lastStall = s.hangUpAfter()
 		s.disconnect(now)
+	case s.up && min(stall, s.Silence(now)) > s.patience() && s.mayTryRival(now):
+		s.rivalFrom = now + rivalEvery
+		s.TryNewConnection()
 	case s.up:
 		s.startWatch()
 		switch {
 		case s.reliedOn() && now-max(s.heardAt, s.spokeAt) >= probeAfter && t.Leased(now): // with no lease, every link is quiet
 			s.probe()
-		case s.unacked > 0 && now-s.unackedAt >= ackDelay:
+		case s.unacked > 0 && s.ackIsDue(now):
 			s.acknowledge()
 		case s.owesAck || s.wantsProof || s.out.open():
 			s.touch()
@@ -109,14 +113,16 @@ func (s *Session) sweep(now clock.Time) {
 	}
 }
 
-// hangUpAfter is how long a connection may stall. A listener is in no hurry, since it cannot make another.
-func (s *Session) hangUpAfter(now clock.Time) time.Duration {
-	switch {
-	case s.hungUpAt > 0 && s.ackedAt <= s.connAt:
+// mayTryRival reports whether to dial beside a stalled connection. Hanging up would silence a path that is only slow for several more round trips.
+func (s *Session) mayTryRival(now clock.Time) bool {
+	return s.dialer && s.rival == 0 && now >= s.rivalFrom
+}
+
+// hangUpAfter is how long a connection may stall.
+func (s *Session) hangUpAfter() time.Duration {
+	if s.ackedAt <= s.connAt {
 		// The last new connection was no cure. The path may be slow, and each one starts a large frame again.
 		return max(slowStall, 2*s.lastStall)
-	case !s.dialer || s.hungUpAt > 0 && now-s.hungUpAt < hangUpMemory:
-		return slowStall
 	}
-	return s.patience()
+	return slowStall
 }
