@@ -201,7 +201,7 @@ func (n *Node) takeRenewal(since, now clock.Time) {
 		n.goBy(granted, leaseEnd, now)
 	}
 	n.links.Renew(leaseEnd, now)
-	n.court.Renewed()
+	n.court.Renewed(now)
 	n.wakeAt = clock.Never // so that the alarm is put off too, and an idle node wakes once for each renewal
 }
 

@@ -30,7 +30,6 @@ type Court struct {
 
 	tenure   *Tenure // nil while the process has no name
 	contacts map[uint64]*contact
-	met      []uint64   // instances
 	askAt    clock.Time // when to see whether the renewal is late
 	rollCall rollCall
 
@@ -48,7 +47,7 @@ func (c *Court) Juror() directory.Juror { return c.config.Juror }
 
 // Start gives the court the links of a new instance.
 func (c *Court) Start(links *link.Table) {
-	c.links, c.tenure, c.contacts, c.met = links, nil, map[uint64]*contact{}, nil
+	c.links, c.tenure, c.contacts = links, nil, map[uint64]*contact{}
 	links.SetCourt(c, c.config.Juror, c.config.Address)
 }
 

@@ -1,6 +1,7 @@
 package jury
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -14,9 +15,6 @@ import (
 // asksPerLease is as often as a holder renews, so that it may pause for as long without the directory as with it.
 const asksPerLease = 5
 
-// maxMet is how many gateways a holder remembers, so that their new connections bring no roll call.
-const maxMet = 256
-
 // contact is a gateway that is on the holder's jury, or could be.
 type contact struct {
 	directory.Juror
@@ -25,13 +23,17 @@ type contact struct {
 	left     bool            // it has ended its last link, as when it drains or goes to another cell
 	sessions []*link.Session // those that are connected
 	own      *link.Session   // the one that the holder has dialed, if any
-	answered clock.Time      // the time of the latest ask that it has answered
+	// These are the times of the latest ask for a voucher, and of the latest ask of either kind that it has answered.
+	asked, answered clock.Time
+	owesSince       clock.Time // the time of the first ask for a voucher since its last answer
 }
 
+func (j *contact) owes() bool { return j.answered < j.asked }
+
 // Renewed takes the news of a renewal by the directory, which puts the Deadline off.
-func (c *Court) Renewed() {
+func (c *Court) Renewed(now clock.Time) {
 	if c.tenure != nil {
-		c.askAt = c.tenure.lateAt()
+		c.askAt = max(c.askAt, c.tenure.lateAt()+c.tenure.slowness(now))
 	}
 }
 
@@ -45,20 +47,58 @@ func (c *Court) askIfLate(now clock.Time) {
 		c.askAt = c.tenure.lateAt()
 		return
 	}
-	c.askAt = now + c.tenure.length/asksPerLease
+	c.askAt = now + c.askEvery()
 	if lapsed := now >= c.tenure.Until(); lapsed { // a voucher would only keep the name from a successor
 		return
 	}
 	c.findContacts()
-	for _, jury := range c.tenure.juries() {
+	juries := c.tenure.juries()
+	var due []*contact
+	for _, jury := range juries {
+		due = append(due, c.nextToAsk(jury, now)...)
+	}
+	for _, jury := range juries {
 		for _, id := range jury.Jurors {
-			juror := c.contacts[id]
-			if c.outOfTouch(juror, now) {
-				c.dial(juror, now)
+			if juror := c.contacts[id]; slices.Contains(due, juror) {
+				c.askForVoucher(juror, jury.Key, now)
 			}
-			c.ask(juror, jury.Key, now)
 		}
 	}
+}
+
+// nextToAsk keeps asks from feeding a shortage of CPU, which makes every renewal late. It takes a bare majority of those
+// that have answered, in turn, since one that is left out would acknowledge a mark. The rest are asked half as often.
+func (c *Court) nextToAsk(jury Jury, now clock.Time) (due []*contact) {
+	var ready []*contact
+	for _, id := range jury.Jurors {
+		switch juror := c.contacts[id]; {
+		case !c.reaches(juror), juror.owes() && now-juror.asked >= 2*c.askEvery():
+			due = append(due, juror)
+		case !juror.owes():
+			ready = append(ready, juror)
+		}
+	}
+	slices.SortStableFunc(ready, func(a, b *contact) int { return cmp.Compare(a.asked, b.asked) })
+	return append(due, ready[:min(len(ready), majority(jury.Jurors))]...)
+}
+
+func (c *Court) askEvery() clock.Time { return c.tenure.length / asksPerLease }
+
+func (c *Court) reaches(juror *contact) bool {
+	return len(juror.sessions) > 0 || juror.ID == c.config.Juror.ID
+}
+
+// askForVoucher relies on the gateway's own link if it can. That remakes one only when it needs it, but a late
+// answer does not show that, and a gateway that is behind would fall further behind if every holder dialed it.
+func (c *Court) askForVoucher(juror *contact, key uint64, now clock.Time) {
+	if juror.answered >= juror.owesSince {
+		juror.owesSince = now
+	}
+	if !c.reaches(juror) || now-juror.owesSince > rollCallEvery {
+		c.dial(juror, now)
+	}
+	juror.asked = now
+	c.ask(juror, key, now)
 }
 
 func (c *Court) ask(juror *contact, key uint64, now clock.Time) {
@@ -69,12 +109,6 @@ func (c *Court) ask(juror *contact, key uint64, now clock.Time) {
 	for _, s := range juror.sessions {
 		c.send(s, a)
 	}
-}
-
-// outOfTouch reports whether the holder cannot rely on the gateway's own link, which that remakes only when it needs it.
-// A late answer does not show that, and a gateway that is behind would fall further behind if every holder dialed it.
-func (c *Court) outOfTouch(juror *contact, now clock.Time) bool {
-	return len(juror.sessions) == 0 || now-max(juror.answered, c.tenure.lateAt()) > rollCallEvery
 }
 
 func (c *Court) dial(juror *contact, now clock.Time) {
@@ -91,22 +125,22 @@ func (c *Court) takeVoucher(id uint64, a ask, now clock.Time) {
 	}
 	juror.answered = max(juror.answered, a.at)
 	if a.key == 0 {
+		c.rollCall.quiet = 0
 		c.endRollCallIfAnswered(now)
 	} else if c.tenure.takeVoucher(id, a.key, a.at, now) {
 		c.links.Renew(c.tenure.Until(), now)
 	}
 }
 
-// Parted implements link.Court.
+// Parted implements link.Court. A gateway that has only gone to another cell still vouches, so it keeps its seat until
+// the next regular call. Otherwise a new deal of cells would have every stage change its jury at once, and several times.
 func (c *Court) Parted(s *link.Session, goodbye bool) {
 	if juror := c.contacts[s.Juror().ID]; juror != nil && goodbye && c.wasLastLink(s) {
 		if juror.left = true; juror.own != nil && juror.own != s {
 			juror.own.Close()
 		}
-		c.met = slices.DeleteFunc(c.met, func(instance uint64) bool { return instance == s.Peer().Instance })
-		c.rollCall.hasten()
 	}
-	if c.tenure != nil && c.rollCall.tries == 0 && slices.Contains(c.tenure.jurors(), s.Juror().ID) {
+	if !goodbye || s.PeerRetired() {
 		c.rollCall.hasten()
 	}
 }
@@ -124,10 +158,7 @@ func (c *Court) wasLastLink(ended *link.Session) bool {
 
 // Met implements link.Court. It repeats the asks that found no connection, or were lost with one.
 func (c *Court) Met(s *link.Session, now clock.Time) {
-	if instance := s.Peer().Instance; !slices.Contains(c.met, instance) {
-		c.met = append(c.met[max(0, len(c.met)-maxMet):], instance)
-		c.rollCall.hasten()
-	}
+	c.rollCall.hasten()
 	if c.rollCall.awaits(c.contacts[s.Juror().ID]) {
 		c.send(s, ask{at: now})
 	}

@@ -15,15 +15,18 @@ import (
 const (
 	// rollCallEvery finds the jurors that have fallen silent. A new gateway, or the end of a juror's link, brings a call after rollCallGap.
 	rollCallEvery, rollCallGap = 10 * time.Second, 50 * time.Millisecond
-	// A juror loses its seat if the holder has looked rollCallTries times for its answer, once in each rollCallRetry.
+	// A holder looks for answers once in each rollCallRetry. Jurors lose their seats after rollCallTries looks with none
+	// from anybody, so that they keep them if all are late.
 	rollCallTries, rollCallRetry = 8, 250 * time.Millisecond
 )
 
 // rollCall is a holder's check of who would answer it.
 type rollCall struct {
 	dueAt, beganAt clock.Time
+	regularAt      clock.Time // when the next is due with no news
 	best           []*contact // the jury if all answer
 	tries          int        // 0 between calls
+	quiet          int        // the tries since the last answer
 	again          bool       // there has been news during this one
 }
 
@@ -48,18 +51,23 @@ func (c *Court) callRoll(now clock.Time) {
 		r.tries = 0
 		return
 	}
-	if r.tries == rollCallTries {
+	if r.tries > 0 && r.quiet == rollCallTries {
 		c.endRollCall(now)
 		return
 	}
 	c.findContacts()
+	if r.tries == 0 && now < r.regularAt && c.hasBestJury(now) {
+		r.dueAt, r.beganAt = r.regularAt, now
+		return
+	}
 	if r.tries > 0 { // those that have answered need not wait for one that is silent
 		c.seat(func(juror *contact) bool { return r.misses(juror) && !juror.seated })
 	}
 	var called []*contact
+	r.quiet++
 	switch r.tries++; r.tries {
 	case 1:
-		r.beganAt, r.again, r.best = now, false, choose(c.candidates(now))
+		r.beganAt, r.quiet, r.again, r.best = now, 1, false, choose(c.candidates(now))
 		called = r.best
 	case 2, rollCallTries - 2: // one that has not dialed the holder may only just have seen its name
 		called = slices.DeleteFunc(slices.Clone(r.best), func(juror *contact) bool { return juror.own == nil && len(juror.sessions) > 0 })
@@ -88,9 +96,18 @@ func (c *Court) endRollCallIfAnswered(now clock.Time) {
 func (c *Court) endRollCall(now clock.Time) {
 	r := &c.rollCall
 	c.seat(r.misses)
-	if r.tries, r.dueAt = 0, now+rollCallEvery; r.again {
+	// Each holder has its own phase, so that news for all of them does not put their calls in step.
+	r.regularAt = now + rollCallEvery - clock.Time((uint64(now)+c.links.Instance())%uint64(rollCallEvery))
+	if r.tries, r.dueAt = 0, r.regularAt; r.again {
 		r.hasten()
 	}
+}
+
+// hasBestJury reports whether the holder reaches all its jurors, and would choose them again.
+func (c *Court) hasBestJury(now clock.Time) bool {
+	best := choose(c.candidates(now))
+	inDoubt := func(juror *contact) bool { return !juror.seated || !c.reaches(juror) }
+	return len(best) == len(c.tenure.jurors()) && !c.tenure.WantsChange() && !slices.ContainsFunc(best, inDoubt)
 }
 
 // seat asks for the best jury of the contacts that are not absent.

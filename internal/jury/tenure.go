@@ -91,6 +91,14 @@ func (t *Tenure) lateAt() clock.Time {
 	return t.renewedAt + t.length*7/20
 }
 
+// slowness is how much longer the next renewal may take if the last one has only now arrived. A directory that answers
+// slowly is likely short of CPU, and then the jury is too.
+func (t *Tenure) slowness(now clock.Time) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return min(2*(now-t.renewedAt), t.length/4)
+}
+
 // WantsChange reports whether the holder has chosen another jury than it has.
 func (t *Tenure) WantsChange() bool {
 	t.mu.Lock()

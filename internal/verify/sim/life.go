@@ -158,7 +158,7 @@ func (p *process) renew(l *lease) {
 		if held {
 			l.tenure.Renewed(sent)
 			p.links.Renew(l.tenure.Until(), now)
-			p.court.Renewed()
+			p.court.Renewed(now)
 		}
 		switch changes := !held || l.tenure.WantsChange(); {
 		case changes && p.beginChange(l, now):

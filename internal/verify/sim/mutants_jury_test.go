@@ -9,7 +9,28 @@ var juryMutants = []policyMutant{
 		{"jury/holder.go", "if c.rollCall.awaits(", "if false && c.rollCall.awaits("},
 	}},
 	{"no dial of a juror that is only behind", "TestAJurorThatIsOnlyBehindIsNotDialed", []patch{
-		{"jury/holder.go", "> rollCallEvery", "> c.tenure.length/4"},
+		{"jury/holder.go", "> rollCallEvery", ">= 0"},
+	}},
+	{"asking a bare majority", "TestAsksThinOutWhenJurorsAreLate", []patch{
+		{"jury/holder.go", "min(len(ready), majority(jury.Jurors))", ""},
+	}},
+	{"asking jurors in turn", "TestAMarkedHolderOutlastsAnyTwoOfItsJurors", []patch{
+		{"jury/holder.go", "cmp.Compare(a.asked, b.asked)", "cmp.Compare(b.asked, a.asked)"},
+	}},
+	{"time for a slow directory", "TestADirectoryThatIsOnlySlowBringsFewAsks", []patch{
+		{"jury/holder.go", "+c.tenure.slowness(now)", ""},
+	}},
+	{"a roll call that lasts while answers come", "TestJurorsKeepTheirSeatsIfAllAreLate", []patch{
+		{"jury/holder.go", "c.rollCall.quiet = 0", ""},
+	}},
+	{"no haste when a juror goes to another cell", "TestNewCellsChangeJuriesSeldomAndNotAtOnce", []patch{
+		{"jury/holder.go", "!goodbye || s.PeerRetired()", "true"},
+	}},
+	{"haste when a juror leaves", "TestAGatewayThatLeavesLosesItsSeatsAtOnce", []patch{
+		{"jury/holder.go", " || s.PeerRetired()", ""},
+	}},
+	{"requests wait through a brief lapse", "TestABriefLapseRefusesNoRequest", []patch{
+		{"gateway/health/reach.go", "< renewalGap", "< 0"},
 	}},
 	{"asking the jury", "TestNoClientNoticesThatTheDirectoryIsAway", []patch{
 		{"jury/court.go", "c.askIfLate(now)", "c.askAt = clock.Never"},
