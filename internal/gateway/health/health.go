@@ -96,6 +96,7 @@ type Holder struct {
 	unanswered                        time.Duration
 	deadLinks                         []*deadLink // that it reports
 	isolatedUntil                     clock.Time
+	knownSlow                         bool // the log has said so since it last served
 	costlySince                       clock.Time
 	slowUntil, leftUntil, brokenUntil clock.Time
 }
@@ -279,9 +280,10 @@ func (d *Detector) decide(h *Holder, now clock.Time) {
 		h.leftUntil = 0 // it is needed after all, and its work must not go back and forth
 	}
 	h.Verdict, h.Reason = d.verdict(h, now)
-	if h.Verdict == Slow && before == Serving {
+	if h.Verdict == Slow && !h.knownSlow {
 		d.config.Logger.Warn("moving work off a slow stage", "stage", h.Name, "wait_for_core", h.Report.CPUWait, "call", h.Report.RecentTime)
 	}
+	h.knownSlow = h.Verdict == Slow || h.knownSlow && h.Verdict != Serving
 	if h.Verdict == Serving && before != Serving && h.Link.Running()+h.Report.Others == 0 && before != Suspect {
 		h.ServingSince = now
 	}

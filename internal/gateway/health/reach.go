@@ -16,10 +16,17 @@ const (
 	consultTime = CutOffTime / 2
 	// usualLease is how long the directory needs to tell whose fault a smaller cut is.
 	usualLease = 2 * time.Second
+	// renewalGap is the longest that a directory and a jury which are only slow leave between renewals. It covers an election at etcd's defaults.
+	renewalGap = 2750 * time.Millisecond
 )
 
 // CutOff reports whether the gateway cannot serve while others probably can.
 func (d *Detector) CutOff() bool { return d.cutOff }
+
+// ExpectsLease reports whether the gateway has a lease, or has lacked one so briefly that a new request had better wait for it.
+func (d *Detector) ExpectsLease(now clock.Time) bool {
+	return d.links.Leased(now) || d.links.Identity().Name != "" && d.links.SinceRenewal(now) < renewalGap
+}
 
 // LacksStage reports whether some stage has no holder that answers, whoever is at fault.
 func (d *Detector) LacksStage() bool {

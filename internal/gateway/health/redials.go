@@ -14,7 +14,7 @@ import (
 func (d *Detector) redial(h *Holder, now clock.Time) {
 	s := h.Link.Session()
 	pause := d.config.Permit/6 + handshakeTime(s)
-	if h.unanswered < d.twoHeartbeats(h) || s.AwaitsWelcome() || now-h.dialedAt < pause {
+	if min(h.unanswered, s.Silence(now)) < d.twoHeartbeats(h) || s.AwaitsWelcome() || now-h.dialedAt < pause {
 		return
 	}
 	if d.seeksGap(h, pause, now) || d.seemsReachable(h) && d.redials.Take(now) {

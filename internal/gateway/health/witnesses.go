@@ -29,6 +29,7 @@ type inquiry struct {
 	suspect   *Holder
 	openedAt  clock.Time
 	askedAt   clock.Time
+	refutedBy clock.Time // when a witness that reaches the suspect will have said so
 	strain    strain // at askedAt
 	questions []*link.Question
 	concluded bool // the suspect was given up
@@ -63,7 +64,7 @@ func inquiryAbout(h *Holder, now clock.Time) *inquiry {
 	case m.inquiry.covers(h):
 		return m.inquiry
 	case h.needed():
-		m.inquiry = &inquiry{suspect: h, openedAt: now}
+		m.inquiry = &inquiry{suspect: h, openedAt: now, refutedBy: clock.Never}
 		return m.inquiry
 	}
 	return nil
@@ -111,10 +112,13 @@ func (d *Detector) askWitnesses(h *Holder, now clock.Time) {
 	slices.SortStableFunc(witnesses, func(a, b *Holder) int { return distance(b, h) - distance(a, h) })
 	suspect := h.Link.Session()
 	wait := d.answerTime(h)*2/3 + handshakeTime(suspect) // so the answer comes just before the suspect's time is up
+	var queueing time.Duration
 	for _, w := range witnesses[:min(len(witnesses), witnessCount)] {
 		q.questions = append(q.questions, w.Link.Session().AskAbout(suspect, wait, now))
+		queueing = max(queueing, w.Link.Session().Queueing())
 	}
 	q.askedAt, q.strain = now, d.strainBeside(h)
+	q.refutedBy = now + max(d.Permit(h)/8, handshakeTrips*queueing)
 }
 
 func handshakeTime(s *link.Session) time.Duration { return handshakeTrips * s.Quickest() }
@@ -181,7 +185,7 @@ func (h *Holder) LikelyLost() bool { return h.likelyLost || !h.inUse() || h.Verd
 // likelyLost need not wait for the witnesses' time to be up, since one that reaches a suspect says so at once.
 func (d *Detector) likelyLost(h *Holder, now clock.Time) bool {
 	q := h.inquiry
-	unrefuted := q.askedAt > 0 && now-q.askedAt >= d.Permit(h)/8 && q.finding() != link.Reached
+	unrefuted := q.finding() == link.Unreached || q.finding() == link.Unanswered && now >= q.refutedBy
 	return !d.strain.widespread() && (unrefuted || d.cutFor(h, now) >= cutTime/2)
 }
 

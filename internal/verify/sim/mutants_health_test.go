@@ -43,6 +43,18 @@ var healthMutants = []policyMutant{
 	{"other gateways as witnesses", "TestGatewaysKeepTheirStreamsWhileAllStagesAreAway", []patch{
 		{"gateway/health/gateways.go", "c.confirmedAt = now", ""},
 	}},
+	{"a stalled connection is kept beside a new one", "TestASlowNetworkEverywhereCostsNoFailover", []patch{
+		{"../endpoint/link/sweep.go", "s.TryNewConnection()", "s.disconnect(now)"},
+	}},
+	{"an overtaken connection is still heard", "TestSuddenLagEverywhereEvictsNoStage", []patch{
+		{"../endpoint/link/receive.go", "s.takeOvertaken(frame, now)", ""},
+	}},
+	{"time for a late witness to refute", "TestLateWitnessesStartFewRebuilds", []patch{
+		{"gateway/health/witnesses.go", "handshakeTrips*queueing", "0"},
+	}},
+	{"acknowledgements that wait for a heartbeat", "TestASlowHeartbeatCarriesTheAcknowledgementOfItsPermit", []patch{
+		{"../endpoint/link/session.go", "s.speaksBy = by", ""},
+	}},
 	{"slow verdict", "TestStarvedMachineLosesItsWork", []patch{
 		{"gateway/health/health.go", "d.judgeSpeed(h, now)", ""},
 	}},

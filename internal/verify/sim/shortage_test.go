@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/record"
 )
 
 // What a cluster sends when everything is late. If that grows, it keeps a cluster that is short of CPU so for ever.
@@ -54,4 +56,69 @@ func TestStreamsGoOnSoonAfterALongCutBetweenStages(t *testing.T) {
 		heal()
 		s.finish()
 	}
+}
+
+func TestASlowNetworkEverywhereCostsNoFailover(t *testing.T) {
+	t.Parallel()
+	file := nineMachines(3, faultPlan{Do: "lag", Target: "all-machines", Delay: 0.4, For: 5})
+	file.Duration = zoneFaultAt + 8
+	r := play(t, file, replayOptions{})
+	if r.waits.between(0, file.Duration).endings[failed] > 0 {
+		t.Errorf("requests failed: %v", r.waits.causes)
+	}
+	if failovers := r.sampleAt(file.Duration).failovers; failovers > 0 {
+		t.Errorf("measured: %d failovers", failovers)
+	}
+}
+
+func TestSuddenLagEverywhereEvictsNoStage(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s := newSeededScript(t, seed+1, replicas(20), func(s *setup) { s.gateways, s.cost, s.stepDelay = 12, 20*time.Microsecond, 200*time.Millisecond })
+		for range 24 {
+			s.newClient(0, 10, 30)
+		}
+		s.runFor(5 * time.Second)
+		s.after(10*time.Second, raise(&s.network.lag, 1200*time.Millisecond))
+		s.finish()
+		var evictions uint64
+		for _, p := range s.processes {
+			if p.owner != nil {
+				evictions += p.owner.Counts().Evictions
+			}
+		}
+		s.expect(evictions == 0, "measured: seed %d: %d evictions", seed+1, evictions)
+	}
+}
+
+func TestLateWitnessesStartFewRebuilds(t *testing.T) {
+	t.Parallel()
+	rebuilt := 0
+	for seed := range uint64(4) {
+		s := withJuries(t, seed, 3, replicas(16), func(s *setup) { s.cost, s.stepDelay = 20*time.Microsecond, 100*time.Millisecond })
+		for range 48 {
+			s.newClient(0, 10, 30)
+		}
+		s.runFor(2 * time.Second)
+		s.after(4*time.Second, raise(&s.network.lag, 200*time.Millisecond))
+		s.finish()
+		for _, e := range s.record {
+			if e.Kind == record.Rebuilt {
+				rebuilt += e.Count
+			}
+		}
+	}
+	if measured(t, "%d positions were rebuilt", rebuilt); rebuilt > 600 {
+		t.Error("want at most 600")
+	}
+}
+
+func TestASlowHeartbeatCarriesTheAcknowledgementOfItsPermit(t *testing.T) {
+	s := newScript(t, replicas(1), oneStage, func(s *setup) { s.permit, s.stepDelay = time.Second, 4*time.Second })
+	s.request(10, 3)
+	s.runFor(time.Second)
+	before := s.network.sent
+	s.runFor(10 * time.Second)
+	measured(t, "40 heartbeats took %d frames", s.network.sent-before)
+	s.expect(s.network.sent-before < 110, "want under 110")
 }
