@@ -166,7 +166,7 @@ func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.
 		share = 0.9 + request.Leeway/10
 	}
 	switch {
-	case !s.links.Leased(now):
+	case !s.health.ExpectsLease(now):
 		return nil, fmt.Errorf("%w: this gateway cannot reach the directory", placement.ErrNoLiveStage)
 	case s.sendsAway(): // among many holders, some are not suspected yet
 		return nil, fmt.Errorf("%w: this gateway is cut off from the cluster", placement.ErrNoLiveStage)

@@ -164,6 +164,9 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	}
 	h.coder.Send(o.link, &report)
 	o.reportedAt, o.reportAt = now, clock.Never
+	if o.live > 0 {
+		o.link.WillSend(now + o.reportEvery)
+	}
 	if o.bindings > 0 || len(h.bindings) > 0 || report.Results > 0 || h.running || len(h.unheard) > 0 {
 		h.reportBy(o, now+h.reportInterval(o))
 	} else {
