@@ -135,14 +135,26 @@ func TestGatewayThatHearsNothingHandsItsStreamsOnQuickly(t *testing.T) {
 
 // Each gateway hears the stages just long enough to accept a resume, and no token ever gets through.
 func TestGatewaysDoNotPassAClientRoundForEver(t *testing.T) {
-	s := newScript(t, func(s *setup) { s.gateways = 2 })
+	t.Parallel()
+	for seed := range uint64(20) {
+		passAClientRound(t, seed+1)
+	}
+}
+
+func passAClientRound(t *testing.T, seed uint64) {
+	t.Helper()
+	s := newSeededScript(t, seed, func(s *setup) { s.gateways = 2 })
 	c := s.streaming(10)
+	keepTokens := func() bool { // one that the client mislaid would get through again
+		c.resumedFrom = len(c.request.Seen)
+		return false
+	}
 	s.network.partition(&cut{blocks: func(from, to *process) bool { return from.holder != nil && to.holder != nil }})
 	for range 60 {
 		heal := s.network.partition(&cut{blocks: func(_, to *process) bool { return to.owner != nil }})
-		s.runFor(900 * time.Millisecond)
+		s.runUntil(900*time.Millisecond, keepTokens)
 		heal()
-		s.runFor(600 * time.Millisecond)
+		s.runUntil(600*time.Millisecond, keepTokens)
 	}
 	accepted := 0
 	for _, p := range s.processes {
