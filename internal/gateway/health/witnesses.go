@@ -30,7 +30,7 @@ type inquiry struct {
 	openedAt  clock.Time
 	askedAt   clock.Time
 	refutedBy clock.Time // when a witness that reaches the suspect will have said so
-	strain    strain // at askedAt
+	strain    strain     // at askedAt
 	questions []*link.Question
 	concluded bool // the suspect was given up
 }
