@@ -264,7 +264,7 @@ func (s *scheduler) timeForPiece() time.Duration {
 	if s.backlog.exposed <= pace.MuchExposed {
 		return pieceTime
 	}
-	return min(max(time.Duration(s.run.recent.time)/promptsPerCopy, pieceTime), maxSliceTime)
+	return min(max(time.Duration(s.run.recent.time)/2, pieceTime), maxSliceTime)
 }
 
 func (s *scheduler) countTransfer(cost *costModel, positions int) {

@@ -88,7 +88,7 @@ func TestAKillCostsUnderFiveSecondsWithStandbysOnADiskThatIsSlowerThanTheEngine(
 	}
 }
 
-// The disk would take 28 s and the engine 7.2 s, so even both together could not keep the 5 s.
+// The disk would take 30 s and the engine 7.7 s, so even both together could not keep the 5 s.
 func TestADiskThatTurnsSlowAtAKillCostsNoMoreThanRebuilds(t *testing.T) {
 	t.Parallel()
 	s := manyStandbys(t)
