@@ -38,6 +38,10 @@ type process struct {
 	draining atomic.Bool
 	drained  atomic.Bool // in time
 	done     chan struct{}
+	// visiting ends once the process serves as a guest with no directory.
+	visiting    context.Context
+	setVisiting func()
+	startDrain  func()
 }
 
 // machine is a stage's or a gateway's state machine.
@@ -63,6 +67,7 @@ func (p *process) prepare(config Node, m Model, info roster.Info) (spec model.Sp
 	info.Model, info.Stages, info.Protocol = roster.Fingerprint(spec), spec.Stages, wire.Protocol
 	info.Host, info.Zone, info.PID = p.config.Host, p.config.Zone, os.Getpid()
 	p.info, p.done = info, make(chan struct{})
+	p.visiting, p.setVisiting = context.WithCancel(context.Background())
 	if config.AuditDir != "" {
 		p.audit, err = audit.Create(config.AuditDir)
 	}
@@ -131,7 +136,11 @@ func (p *process) announceDrain(ctx context.Context) {
 	announce := func() {
 		ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 		defer cancel()
-		if err := p.node.Announce(ctx, roster.MarkDraining); err != nil {
+		err := p.node.Announce(ctx, roster.MarkDraining)
+		if err == nil {
+			err = p.noteDrain(ctx)
+		}
+		if err != nil {
 			p.config.Logger.Warn("the directory does not know of the drain", "error", err)
 		}
 	}
@@ -141,6 +150,15 @@ func (p *process) announceDrain(ctx context.Context) {
 		announce()
 	}
 	time.Sleep(noticeTime)
+}
+
+// noteDrain is for gateways that start later. They expect back only the holders of public names.
+func (p *process) noteDrain(ctx context.Context) error {
+	name := p.node.Name()
+	if store, ok := p.config.Directory.(directory.DrainStore); ok && name == roster.PublicName(name) {
+		return store.NoteDrain(ctx, name, p.node.Epoch())
+	}
+	return nil
 }
 
 // finish ends the process, once its node has stopped.

@@ -54,16 +54,46 @@ var juryMutants = []policyMutant{
 		{"jury/juror.go", "return since + mark.Lease", "return since"},
 	}},
 	{"keeping holders that prove their leases", "TestNoClientNoticesThatTheDirectoryIsAway", []patch{
-		{"jury/docket.go", "s.Peer().Name == e.Name && s.Proven(now)", "false"},
+		{"jury/docket.go", "s.Proven(now)", "false"},
 	}},
 	{"no voucher for a holder with a successor", "TestASecondHolderEndsTheFirstOnceJurorsSeeIt", []patch{
 		{"jury/juror.go", " || c.docket.hasSuccessor(holder)", ""},
+	}},
+	{"a second cluster waits for the fleet", "TestASecondClusterGetsNoWorkUntilTheFleetHasJoinedIt", []patch{
+		{"jury/arrivals.go", "!d.keepsForgotten(change.Epoch.Incarnation)", "true"},
+	}},
+	{"keeping a holder whose name a second cluster has", "TestAHolderKeepsItsWorkWhenASecondClusterHasItsName", []patch{
+		{"jury/arrivals.go", "old = nil", ""},
+	}},
+	{"a guest's pause is fenced", "TestAStageThatOutlastsItsLeaseServesAgainAsANewInstance", []patch{
+		{"jury/guests.go", "t == nil || !c.links.Leased(now)", "t == nil"},
+	}},
+	{"no guest drops work", "TestAStageWithWorkWaitsForTheDirectoryThoughItIsInvited", []patch{
+		{"jury/guests.go", "work == 0 && ", ""},
+	}},
+	{"a gateway with no lease becomes a guest", "TestAFleetThatHasLapsedServesAgainWithNoDirectory", []patch{
+		{"jury/guests.go", "> strandedAfter", "> RideOut"},
+	}},
+	{"a guest takes its predecessor's place", "TestProcessesRestartWithNoDirectory", []patch{
+		{"jury/guests.go", "e.Address == guest.Address", "false"},
+	}},
+	{"remembering where stages were", "TestAStageThatLeftBeforeTheOutageIsFoundAgain", []patch{
+		{"gateway/steer/view.go", "v.noteVacancy(l)", ""},
+	}},
+	{"inviting in turn", "TestAStageThatLeftBeforeTheOutageIsFoundAgain", []patch{
+		{"jury/guests.go", "p.Address > c.guests.lastInvited", "true"},
+	}},
+	{"a saved view gives way to the directory's", "TestAGatewayDropsWhatItRecalledOnceTheDirectoryAnswers", []patch{
+		{"jury/docket.go", "c.forgetRecalled(now)", ""},
+	}},
+	{"a guest outlasts a short cut", "TestAGatewayThatIsCutOffKeepsItsGuests", []patch{
+		{"jury/docket.go", "e.unlisted() && late", "false && late"},
 	}},
 	{"every juror must find the directory", "TestADirectoryThatHasForgottenWaitsForTheFleet", []patch{
 		{"jury/jury.go", "len(union(r.Awaited, r.Done)) == len(r.Done)", "len(r.Done) > 0"},
 	}},
 	{"reporting after the last voucher", "TestNoNameIsFreedWhileAVoucherRuns", []patch{
-		{"jury/juror.go", "if j.reached(end, now) {", "if j.reached(min(end, 0), now) {"}, {"jury/juror.go", " || c.docket.keepsForgotten()", ""},
+		{"jury/juror.go", "if j.reached(end, now) {", "if j.reached(min(end, 0), now) {"}, {"jury/juror.go", " || c.docket.keepsForgotten(j.present())", ""},
 	}},
 	{"a report is final", "TestAJurorThatHasGivenItsWordVouchesNoMore", []patch{
 		{"jury/juror.go", "if j.reported && ", "if false && "},
