@@ -7,7 +7,7 @@ var copiesMutants = []policyMutant{
 	{"new copies of idle turns", "TestAConversationOutlastsOneLossAfterAnotherBetweenItsTurns", []patch{
 		{"gateway/steer/events.go", "s.protectTurns(l, m, now)", ""},
 	}},
-	{"a halt waits for copies", "TestAnHeirsDrainTimesOutAsItTakesOver", []patch{
+	{"a halt waits for copies", "TestAStandbyWhoseDrainTimesOutWaitsForAnOrderToTakeOver", []patch{
 		{"stage/holder/halt.go", "case b.refills != nil:", "case b.refills != nil || b.role != wire.Current:"},
 	}},
 	{"a resume is no prompt", "TestAResumeThatLeavesASlowHolderIsNotRebuilt", []patch{

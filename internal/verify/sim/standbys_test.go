@@ -137,3 +137,25 @@ func TestACheapCopyDoesNotWaitForAPeersRebuilds(t *testing.T) {
 	s.runFor(2 * time.Second)
 	s.expect(short.stream.generation.Spare(0) != nil, "measured: the short stream has no standby")
 }
+
+// The network is so slow that the standby could leave before its owner hears of the drain.
+func TestAStandbyWhoseDrainTimesOutWaitsForAnOrderToTakeOver(t *testing.T) {
+	t.Parallel()
+	chosen := 0
+	for later := time.Duration(0); later < 300*time.Millisecond; later += 3 * time.Millisecond {
+		s := newScript(t, standbys, func(s *setup) { s.stages, s.latency = 1, 40*time.Millisecond })
+		c := s.streaming(20)
+		s.await("a standby", func() bool { return !lacksStandby(c) })
+		holder, heir := s.at(c, 0), s.spareOf(c, 0)
+		holder.drainWithin(time.Millisecond)
+		s.after(later, func() { heir.drainWithin(time.Millisecond) })
+		s.await("the takeover", func() bool { return s.at(c, 0) != holder })
+		if s.at(c, 0) == heir {
+			chosen++
+			s.expect(s.finish().Failovers == 0, "measured: with its drain %v later, the heir was lost", later)
+		}
+	}
+	if chosen < 20 {
+		t.Errorf("the standby was chosen only %d times", chosen)
+	}
+}
