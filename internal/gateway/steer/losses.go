@@ -41,6 +41,9 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 	stage.refused = h
 	if m.Cause == wire.Diverged && b.Role() == wire.Current {
 		stage.diverged++
+		if g.Fresh() { // its standbys may have copied the wrong state
+			s.DropSpare(g, b.Stage(), now)
+		}
 	}
 	if stage.diverged >= maxDivergences {
 		return owner.ErrDiverged
@@ -151,7 +154,7 @@ func (s *Gateway) spent(g *owner.Generation, stage int) bool {
 	if !p.failed { // a retry that has waited its pause out gets a try
 		return false
 	}
-	return max(p.record.Tries(stage, p.tag), p.relapses.Count(stage)) >= blame.MaxLosses || p.record.Spent(stage, p.tag) && !s.provenByCopy(g, stage)
+	return max(p.record.Losses(stage, p.tag), p.relapses.Count(stage)) >= blame.MaxLosses || p.record.Spent(stage, p.tag) && !s.provenByCopy(g, stage)
 }
 
 // afterFailure is judge just after a failure, before any copy takes over.

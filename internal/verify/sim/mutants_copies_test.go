@@ -7,7 +7,7 @@ var copiesMutants = []policyMutant{
 	{"new copies of idle turns", "TestAConversationOutlastsOneLossAfterAnotherBetweenItsTurns", []patch{
 		{"gateway/steer/events.go", "s.protectTurns(l, m, now)", ""},
 	}},
-	{"a halt waits for copies", "TestAnHeirsDrainTimesOutAsItTakesOver", []patch{
+	{"a halt waits for copies", "TestAStandbyWhoseDrainTimesOutWaitsForAnOrderToTakeOver", []patch{
 		{"stage/holder/halt.go", "case b.refills != nil:", "case b.refills != nil || b.role != wire.Current:"},
 	}},
 	{"a resume is no prompt", "TestAResumeThatLeavesASlowHolderIsNotRebuilt", []patch{
@@ -82,7 +82,34 @@ var copiesMutants = []policyMutant{
 		{"gateway/steer/rebuilds.go", "ahead := b.Kept()", "ahead := false"},
 	}},
 	{"loaded copies stay on the disk", "TestImportErrorsOfALoadedStandbyCostNoRebuild", []patch{
-		{"stage/holder/reimport.go", "return c.Written() || diskKeepsUp", "return diskKeepsUp && false"},
+		{"stage/holder/reimport.go", "return costsNothing || diskKeepsUp", "return diskKeepsUp && false"},
+	}},
+	{"loaded copies stay in idle memory", "TestAnImportErrorWithNoDiskCostsNoRebuild", []patch{
+		{"stage/holder/reimport.go", "h.free() > h.capacity()/2", "false"},
+	}},
+	{"a second copy in idle memory", "TestAKillDuringAVeryLongCallAtTheStandbyCostsNoRebuild", []patch{
+		{"gateway/placement/standby.go", " || f.shareIfLoaded(h, length) < 1.0/2", ""},
+	}},
+	{"a repeated prompt is copied", "TestAPromptThatIsComputedAgainHasAStandby", []patch{
+		{"stage/holder/logs.go", "return b.consumed.Length > 0 && b.resume < b.prompt", "return false"},
+	}},
+	{"a diverged heir's standbys go", "TestAStandbyDoesNotRepeatItsHeirsDivergence", []patch{
+		{"gateway/steer/losses.go", "if g.Fresh() {", "if false {"},
+	}},
+	{"a handover leaves a stuck export", "TestAHandoverDoesNotWaitForAStuckExport", []patch{
+		{"gateway/steer/replace.go", "if s.health.Stuck(p.holder) {", "if false {"},
+	}},
+	{"a rebuild leaves a stuck source", "TestAStreamGoesBackIfItsRebuildsSourceSticks", []patch{
+		{"gateway/steer/rebuilds.go", "return s.behindLargeLog(p) &&", "return false &&"},
+	}},
+	{"pieces grow with the calls", "TestAnExposedStreamIsSoonCopiedBesideALongPrompt", []patch{
+		{"stage/schedule/transfers.go", "max(s.timeForPiece(), ", "max(pieceTime, "},
+	}},
+	{"cheap copies beside rebuilds", "TestACheapCopyDoesNotWaitForAPeersRebuilds", []patch{
+		{"gateway/placement/spares.go", "return !cheap &&", "return (true || cheap) &&"},
+	}},
+	{"stuck calls count together", "TestEnginesThatStickInTurnShareAStreamsPatience", []patch{
+		{"gateway/steer/reconcile.go", "p.heldUpFor()", "p.holder.Report.Running"},
 	}},
 	{"second copy", "TestALongStreamOutlastsTheLossOfItsHolderAndItsStandby", []patch{
 		{"gateway/steer/copies.go", "\t\ts.addSecondCopy(p)\n", ""},

@@ -87,8 +87,8 @@ func (s *script) awaitHalfCopy(g *owner.Generation) *owner.Binding {
 	return g.Copies(0)[slices.IndexFunc(g.Copies(0), half)]
 }
 
-// oneCopy is for tests of how a long stream's only copy is replaced. With no disks, it gets no second.
-func oneCopy(s *setup) { s.disks = false }
+// oneCopy is for tests of how a long stream's only copy is replaced. With no disks and no idle memory, it gets no second.
+func oneCopy(s *setup) { s.disks, s.memory = false, int64(4*longHistory*s.stateBytes) }
 
 func TestALongStreamOutlastsTheLossOfItsHolderAndItsStandby(t *testing.T) {
 	eachLog(t, func(t *testing.T, logs func(*setup)) {
@@ -109,4 +109,53 @@ func TestALongStreamOutlastsTheLossOfItsHolderAndItsStandby(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A prompt keeps the engine in calls of 100 ms, and a copy gets it only in between.
+func TestAnExposedStreamIsSoonCopiedBesideALongPrompt(t *testing.T) {
+	s := costly(t, oneStage, replicas(1), func(s *setup) { s.cost, s.device.callCost = 5*time.Millisecond, 50*time.Millisecond })
+	c := s.request(3000, 300)
+	s.awaitTokens(c, 5)
+	s.request(4000, 2)
+	s.startStage(1, 0, "", false)
+	joined, g := s.now, c.stream.generation
+	s.await("a standby", func() bool { return g.Spare(0) != nil && g.Spare(0).Has() > 2200 })
+	measured(t, "a loss would cost under 4 s after %v", s.now-joined)
+	s.expect(s.now-joined < 5*time.Second, "want under 5 s")
+}
+
+// The short stream takes half a second to rebuild, and the long one 12 s.
+func TestACheapCopyDoesNotWaitForAPeersRebuilds(t *testing.T) {
+	s := costly(t, oneStage, replicas(1), func(s *setup) { s.stateBytes = 32 })
+	s.awaitTokens(s.request(longHistory, 500), 2)
+	short := s.request(500, 300)
+	s.awaitTokens(short, 2)
+	s.crash(s.at(short, 0), betweenTurns, false, false)
+	s.startStage(1, 0, "", false)
+	s.awaitTokens(short, 10)
+	s.startStage(2, 0, "", false)
+	s.runFor(2 * time.Second)
+	s.expect(short.stream.generation.Spare(0) != nil, "measured: the short stream has no standby")
+}
+
+// The network is so slow that the standby could leave before its owner hears of the drain.
+func TestAStandbyWhoseDrainTimesOutWaitsForAnOrderToTakeOver(t *testing.T) {
+	t.Parallel()
+	chosen := 0
+	for later := time.Duration(0); later < 300*time.Millisecond; later += 3 * time.Millisecond {
+		s := newScript(t, standbys, func(s *setup) { s.stages, s.latency = 1, 40*time.Millisecond })
+		c := s.streaming(20)
+		s.await("a standby", func() bool { return !lacksStandby(c) })
+		holder, heir := s.at(c, 0), s.spareOf(c, 0)
+		holder.drainWithin(time.Millisecond)
+		s.after(later, func() { heir.drainWithin(time.Millisecond) })
+		s.await("the takeover", func() bool { return s.at(c, 0) != holder })
+		if s.at(c, 0) == heir {
+			chosen++
+			s.expect(s.finish().Failovers == 0, "measured: with its drain %v later, the heir was lost", later)
+		}
+	}
+	if chosen < 20 {
+		t.Errorf("the standby was chosen only %d times", chosen)
+	}
 }
