@@ -128,6 +128,7 @@ func TestNodesRestartWithNoDirectory(t *testing.T) {
 	r.awaitFile("jurors/view-*.json", "fake/r0/s1")
 	r.outage(func() {
 		r.kill("directory/0", "fake/r0/s1", "gateway/0")
+		r.fails("no quorum", "status")
 		r.start("gateway/0", "fake/r0/s1")
 	})
 	traffic := r.traffic()
