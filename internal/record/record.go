@@ -15,6 +15,9 @@ const (
 	Claimed Kind = iota + 1
 	// Leaving: the node is about to tell its peers that it serves no more. Its record may end much later. Older records lack it.
 	Leaving
+	// GaveUp: a gateway took all its work from the holder whose instance is Value. Regained: it has heard that holder again.
+	GaveUp
+	Regained
 )
 
 // Events of an owner. All have Generation.
@@ -34,7 +37,7 @@ const (
 	Lost
 	// Emitted: the token Value took place From in the history and went to the client.
 	Emitted
-	// Ended: the generation is over. Value is an [Ending].
+	// Ended: the generation is over. Value is an [Ending]. Count is 1 if holders were told to keep its results for a resume.
 	Ended
 	// Told: the owner heard that Binding, of Stage, has Count positions of a long prompt or rebuild. Older records lack it.
 	Told

@@ -347,7 +347,11 @@ func (o *Owner) unroute(g *Generation, ending record.Ending, leaves wire.Unbind,
 		return
 	}
 	o.config.Policy.Unrouted(g, ending == record.Completed, now)
-	o.record(record.Event{Kind: record.Ended, Value: uint64(ending)}, g, now)
+	ended := record.Event{Kind: record.Ended, Value: uint64(ending)}
+	if leaves.Linger || leaves.Finished {
+		ended.Count = 1
+	}
+	o.record(ended, g, now)
 	g.earlier = g.whereabouts()
 	g.in.Seal(&o.coder)
 	o.byID.Delete(g.id)

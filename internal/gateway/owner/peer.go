@@ -40,6 +40,7 @@ type Peer struct {
 
 	awaited   bool // it has been polled, and has not answered
 	held      bool
+	evicted   bool       // and not heard since
 	watchedAt clock.Time // since when news of it has been due
 }
 
@@ -108,6 +109,7 @@ func (o *Owner) takeReport(p *Peer, m *wire.Report, now clock.Time) {
 	if m.Term == p.permit.term { // an older one may have sat in a buffer, and shows nothing
 		p.awaited = false
 		p.watch(now)
+		o.noteEvicted(p, false, now)
 		o.config.Policy.Heard(p, m, now)
 	}
 	if p.running > 0 {
@@ -186,6 +188,7 @@ func (o *Owner) evict(p *Peer, now clock.Time) []*Binding {
 		o.config.Logger.Warn("taking work back from a stage", "stage", p.Address.Name, "because", p.reason, "generations", p.running)
 	}
 	died := p.SeemsDead()
+	o.noteEvicted(p, true, now)
 	o.config.Policy.Evicted(p, now)
 	for _, b := range lost {
 		if b.index >= 0 { // its generation may have failed with the one before

@@ -89,3 +89,15 @@ func (o *Owner) Recall(g *Generation, found map[int]*Peer, now clock.Time) {
 func (o *Owner) dropRelaunched() {
 	o.relaunching = slices.DeleteFunc(o.relaunching, func(g *Generation) bool { return g.Routed() || g.Ended() })
 }
+
+// noteEvicted records when a resume may do without a holder.
+func (o *Owner) noteEvicted(p *Peer, evicted bool, now clock.Time) {
+	kind := record.Regained
+	if evicted {
+		kind = record.GaveUp
+	}
+	if o.config.Audit != nil && p.evicted != evicted {
+		o.config.Audit.Record(record.Event{Kind: kind, At: now, Value: p.Address.Instance})
+	}
+	p.evicted = evicted
+}

@@ -33,9 +33,31 @@ func (c *Checker) outOfReach(holder, owner *Process, at clock.Time, deadLink boo
 			return false
 		case c.hits(&f, holder):
 			return f.Cut || lasted >= c.options.Permit
-		case c.hits(&f, owner):
-			return f.Cut
+		case c.hits(&f, owner): // whose links then come back one by one, which is no cause
+			return f.Cut && at-c.options.Tolerance-c.options.Permit < f.end()
 		}
 		return false
 	})
+}
+
+// span is a time in which a gateway had given a holder up.
+type span struct{ from, until clock.Time }
+
+func (p *Process) noteVerdict(e *record.Event) {
+	if spans := p.givenUp[e.Value]; e.Kind == record.GaveUp {
+		p.givenUp[e.Value] = append(spans, span{e.At, never})
+	} else if len(spans) > 0 {
+		spans[len(spans)-1].until = e.At
+	}
+}
+
+// mayPassOver reports whether a resume had cause to do without an earlier binding's holder, in a search from one time to another.
+// With no list of faults the gateway's word is believed, but it must have given that word of a holder that went on working.
+func (t *trial) mayPassOver(old *relic, from, until clock.Time) bool {
+	holder := old.began.process
+	if t.options.AllFaults || !t.owner.Verdicts {
+		return t.outOfReach(holder, t.owner, from, false) || t.outOfReach(holder, t.owner, until, false)
+	}
+	overlaps := func(s span) bool { return s.from <= until && s.until >= from-waitLimit }
+	return holder.served[old.instance] <= until+t.options.Tolerance || slices.ContainsFunc(t.owner.givenUp[old.instance], overlaps)
 }

@@ -62,6 +62,12 @@ type Process struct {
 	// Drained means that it chose when to end, so that its end is no loss. Older records do not say.
 	Drained bool
 	left    clock.Time // when it stopped serving
+	// Verdicts means that it records which holders it gives up. Older records do not.
+	Verdicts bool
+	givenUp  map[uint64][]span // by the holder's instance
+	instance uint64            // its present one
+	// served has when each of its instances last did work, which shows that it had its lease until then.
+	served map[uint64]clock.Time
 
 	checker *Checker
 	machine string
@@ -97,7 +103,7 @@ func (m moment) precedes(other moment) bool {
 
 // Process adds a process to the record.
 func (c *Checker) Process(machine string, pid int) *Process {
-	p := &Process{checker: c, machine: machine, pid: pid, end: never, left: never}
+	p := &Process{checker: c, machine: machine, pid: pid, end: never, left: never, givenUp: map[uint64][]span{}, served: map[uint64]clock.Time{}}
 	c.processes = append(c.processes, p)
 	c.report.Records++
 	return p
@@ -108,13 +114,19 @@ func (p *Process) Record(e record.Event) {
 	c := p.checker
 	c.report.Events++
 	p.last = moment{p, c.report.Events, e.At}
-	if e.Kind == record.Claimed {
-		c.claims[e.Name] = append(c.claims[e.Name], claim{e.Epoch, e.At, e.Until, p, e.Value})
+	switch e.Kind {
+	case record.Claimed:
+		c.claims[e.Name], p.instance = append(c.claims[e.Name], claim{e.Epoch, e.At, e.Until, p, e.Value}), e.Value
 		return
-	}
-	if e.Kind == record.Leaving {
+	case record.Leaving:
 		p.left = min(p.left, e.At)
 		return
+	case record.GaveUp, record.Regained:
+		p.noteVerdict(&e)
+		return
+	case record.Stepped, record.Copied:
+		p.served[p.instance] = e.At
+	default:
 	}
 	if r := c.remains[e.Generation]; r != nil && e.Kind == record.Freed && r.free(&e, p.last) {
 		return

@@ -30,6 +30,8 @@ type header struct {
 	// RawClock means the clock that no time daemon slews. A record without it has the slewed one,
 	// which reads differently on the same machine.
 	RawClock bool `json:"raw_clock,omitempty"`
+	// Verdicts means that the node writes [record.GaveUp].
+	Verdicts bool `json:"verdicts,omitempty"`
 }
 
 // File is a [Recorder] that writes one node's events to a file. It is safe for concurrent use.
@@ -58,7 +60,7 @@ func Create(dir string) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("audit record: %w", err)
 	}
-	head := header{Format: format, Machine: machine, PID: os.Getpid(), Clock: clock.Now(), Wall: time.Now(), RawClock: true}
+	head := header{Format: format, Machine: machine, PID: os.Getpid(), Clock: clock.Now(), Wall: time.Now(), RawClock: true, Verdicts: true}
 	line, _ := json.Marshal(head) // plain fields cannot fail
 	line = append(line, '\n')
 	if _, err := file.Write(line); err != nil {

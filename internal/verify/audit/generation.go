@@ -24,6 +24,7 @@ type generation struct {
 	inexact        bool
 	ending         record.Ending
 	endings        int
+	leftResults    bool // see [record.Ended]
 	// bindings includes the owner, as the reader of the last stage, with number 0.
 	bindings []*binding
 	// reigns lists the bindings that became current, in order.
@@ -34,11 +35,12 @@ type generation struct {
 
 // binding is one binding as its owner and its holder saw it. A time is never if it did not come.
 type binding struct {
-	stage  int
-	number uint64
-	name   string
-	epoch  directory.Epoch
-	holder *Process
+	stage    int
+	number   uint64
+	name     string
+	epoch    directory.Epoch
+	instance uint64
+	holder   *Process
 	// before and after are its neighbours in time among the stage's current bindings.
 	before, after                  *binding
 	resume, restores               int // see [Current]
@@ -84,10 +86,10 @@ func (g *generation) add(p *Process, e *record.Event) {
 		g.tokens = append(g.tokens, entry{kind: record.Emitted, at: e.At, value: e.Value, from: int32(e.From), to: int32(e.From + 1)})
 	case record.Ended:
 		g.endings++
-		g.ended, g.ending = min(g.ended, e.At), record.Ending(e.Value)
+		g.ended, g.ending, g.leftResults = min(g.ended, e.At), record.Ending(e.Value), e.Count == 1
 	case record.Placed:
 		b := g.binding(e.Stage, e.Binding)
-		b.placed, b.name, b.epoch = min(b.placed, e.At), e.Name, e.Epoch
+		b.placed, b.name, b.epoch, b.instance = min(b.placed, e.At), e.Name, e.Epoch, e.Value
 		b.wasPlaced = cmp.Or(b.wasPlaced, p.last)
 	case record.Current:
 		g.crown(g.binding(e.Stage, e.Binding), e, p.last)

@@ -203,7 +203,10 @@ func (t *trial) judgeWait(from, to clock.Time) {
 func (t *trial) excused(from, to clock.Time) bool {
 	for i := range t.options.Faults {
 		f := &t.options.Faults[i]
-		if !f.Covered && f.start() < min(to, from+waitLimit) && f.end() > from-waitLimit && t.touches(f) {
+		if f.Covered || f.Fenced {
+			continue
+		}
+		if f.start() < min(to, from+waitLimit) && f.end() > from-waitLimit && t.touches(f) {
 			return true
 		}
 	}

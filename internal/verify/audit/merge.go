@@ -117,6 +117,7 @@ func (q *streams) open(c *Checker, path string) error {
 	s := &stream{reader: r, at: clock.Time(r.Wall.UnixNano())}
 	s.offset = s.at - r.Clock
 	s.process = c.Process(q.shareClock(s), r.PID)
+	s.process.Verdicts = r.Verdicts
 	*q = append(*q, s)
 	return nil
 }

@@ -32,6 +32,8 @@ type Fault struct {
 	Cut bool `json:"cut,omitempty"`
 	// Beside narrows a cut to links between stages, so it is no cause for a gateway to find the process silent.
 	Beside bool `json:"-"`
+	// Fenced narrows a cut to the lapse of a lease. That follows from other faults, and so excuses no wait.
+	Fenced bool `json:"-"`
 	// Covered says that the 5 s promise applies: a stage was lost, and a healthy peer was left.
 	Covered bool `json:"covered,omitempty"`
 }

@@ -14,6 +14,9 @@ import (
 // ownerAbsence is the least time for which a holder waits for a silent owner before it frees anything.
 const ownerAbsence = 5 * time.Second
 
+// resultsTime is the least time for which a holder keeps the results of an ended generation, if it is told to.
+const resultsTime = 5 * time.Second
+
 // remains is what the trial of a resume needs of an earlier generation.
 type remains struct {
 	id          uint64
@@ -22,6 +25,8 @@ type remains struct {
 	accepted    int32 // by the owner
 	// hungUp means that its client left it, though perhaps only as it completed.
 	hungUp bool
+	// keptUntil is how long its holders had to keep its results, or 0.
+	keptUntil clock.Time
 	// requeuedFrom is the generation whose preemption it follows, or 0.
 	requeuedFrom uint64
 	bindings     []relic
@@ -29,8 +34,9 @@ type remains struct {
 
 // relic is what remains of a binding.
 type relic struct {
-	stage  int
-	number uint64
+	stage    int
+	number   uint64
+	instance uint64
 	// A resume had to take it over from began until freed. One that came as a spare begins only with its first step.
 	began, freed moment
 	stepped      int32
@@ -42,6 +48,8 @@ type relic struct {
 	resume, produced int32
 	// handedOver means that its reader has had all its results.
 	handedOver bool
+	// reigned means that it was its stage's current binding at the end.
+	reigned bool
 	// empty means that it was its stage's current binding at the end, and had neither computed nor been given anything.
 	empty bool
 }
@@ -57,6 +65,9 @@ func (g *generation) forsaken(b *binding) int32 {
 
 func (c *Checker) remainsOf(g *generation) *remains {
 	r := &remains{id: g.id, began: g.began, last: g.last, brought: g.brought, hungUp: g.ended != never && (g.ending == record.Cancelled || g.ending == record.Completed)}
+	if g.leftResults {
+		r.keptUntil = g.ended + clock.Shorten(resultsTime)
+	}
 	if g.requeued {
 		r.requeuedFrom = g.earlier
 	}
@@ -70,7 +81,8 @@ func (c *Checker) remainsOf(g *generation) *remains {
 			began = b.wasBound
 		}
 		r.bindings = append(r.bindings, relic{
-			stage: b.stage, number: b.number, began: began, freed: b.wasFreed, stepped: b.stepped(), failed: c.failed(g, b), heir: b.heir,
+			stage: b.stage, number: b.number, instance: b.instance, reigned: b.current != never && b.after == nil && b.lost == never,
+			began: began, freed: b.wasFreed, stepped: b.stepped(), failed: c.failed(g, b), heir: b.heir,
 			forsaken: g.forsaken(b), resume: int32(b.resume), produced: b.reach(record.Produced, never), handedOver: b.after != nil && b.lost == never,
 			empty: b.current != never && b.after == nil && b.lost == never && max(b.reach(record.Produced, never), b.reach(record.Copied, never), b.reach(record.Reused, never)) == 0,
 		})
@@ -111,8 +123,9 @@ type legacy struct {
 	stepped, sound, kept, keptElsewhere int32
 	// forsaken is as in relic, of the holders that could be reached.
 	forsaken int32
-	// letGo is the end of those that a sound holder had freed, and given to no other resume.
-	letGo int32
+	// letGo is the end of those that a sound holder had freed, and given to no other resume. It had
+	// to keep the ones below owed.
+	letGo, owed int32
 }
 
 // searched is when the search for a binding's stage was over. That goes on after the Bind, until the first stage gets
@@ -149,6 +162,9 @@ func (t *trial) legacyOf(r *remains, b *binding) (l legacy) {
 		}
 		if !old.failed && old.heir == 0 && old.freed.came() {
 			l.letGo = max(l.letGo, old.stepped)
+			if t.freedEarly(r, &old, b) {
+				l.owed = max(l.owed, min(old.stepped, old.produced))
+			}
 		}
 		if old.forsaken > 0 && !t.outOfReach(old.began.process, t.owner, old.freed.at, false) && !t.outOfReach(old.began.process, t.owner, b.wasBound.at, false) {
 			l.forsaken = max(l.forsaken, old.forsaken)
@@ -158,11 +174,19 @@ func (t *trial) legacyOf(r *remains, b *binding) (l legacy) {
 		case old.began.process == b.holder && r.id == t.earlier:
 			l.kept = max(l.kept, old.stepped)
 		case old.handedOver && t.relaunched(): // its owner goes to the heir, whose work is a rebuild
-		case !old.failed && !t.outOfReach(old.began.process, t.owner, b.wasBound.at, false) && !t.outOfReach(old.began.process, t.owner, t.searched(b), false):
+		case !old.failed && !t.mayPassOver(&old, b.wasBound.at, t.searched(b)):
 			l.keptElsewhere = max(l.keptElsewhere, old.stepped)
 		}
 	}
 	return l
+}
+
+// freedEarly reports whether a resume's binding came in time for an earlier one that had been freed.
+func (t *trial) freedEarly(r *remains, old *relic, b *binding) bool {
+	if !old.reigned || !old.began.came() || !old.freed.precedes(b.wasBound) {
+		return false
+	}
+	return t.searched(b)+t.options.Tolerance < r.keptUntil && !t.mayPassOver(old, old.freed.at, t.searched(b))
 }
 
 // checkResume: a generation that goes on from another repeats no step of its completion that its client has
@@ -243,6 +267,8 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 			t.fail(StepOnce, "%v stepped position %d again, which was under way when it was preempted", b, from)
 		case t.relaunched() && earlier.id == t.earlier && left.forsaken > from:
 			t.fail(StepOnce, "%v stepped position %d again, whose result a healthy holder had freed while the owner was away", b, from)
+		case left.owed > from:
+			t.fail(StepOnce, "%v stepped position %d again, whose result a healthy holder had freed within %v of its stream's end", b, from, resultsTime)
 		case left.keptElsewhere > from:
 			t.fail(StepOnce, "%v stepped position %d again, though a healthy holder had the result from generation %x", b, from, earlier.id)
 		}

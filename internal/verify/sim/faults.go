@@ -47,7 +47,7 @@ func (w *world) reportCut(since clock.Time, hit func(stage *process) bool) {
 // reportPartition tells the checker which stages a cut has kept from a gateway, and which only from other stages.
 func (w *world) reportPartition(c *cut) {
 	for _, p := range w.processes {
-		parted := func(q *process) bool { return q != p && (c.blocks(p, q) || c.blocks(q, p)) }
+		parted := func(q *process) bool { return q != p && c.parts(p, q) && !w.unplugs(c, q) }
 		if w.allFaults && p.holder != nil && cmp.Or(c.victim, p) == p && slices.ContainsFunc(w.processes, parted) && (c.resets || w.now-c.from >= w.permit) {
 			beside := !slices.ContainsFunc(w.processes, func(q *process) bool { return q.owner != nil && parted(q) })
 			w.checker.AddFault(audit.Fault{PID: p.pid, At: time.Unix(0, int64(c.from)), Until: time.Unix(0, int64(w.now)), Cut: true, Beside: beside})
@@ -172,7 +172,7 @@ func lag(w *world, _ *process) func() {
 	return w.cutting(anyStage, raise(&w.network.lag, between(w.random, 10*time.Millisecond, 800*time.Millisecond)))
 }
 
-func loseDirectory(w *world, p *process) func() { return w.cutting(through(p), raise(&p.cutOff, 1)) }
+func loseDirectory(_ *world, p *process) func() { return raise(&p.cutOff, 1) }
 
 func staleView(w *world, _ *process) func() {
 	if gateway := w.pick(func(p *process) bool { return p.owner != nil }); gateway != nil {
@@ -181,7 +181,7 @@ func staleView(w *world, _ *process) func() {
 	return nil
 }
 
-func outage(w *world, _ *process) func() { return w.cutting(anyStage, w.directory.outage()) }
+func outage(w *world, _ *process) func() { return w.directory.outage() }
 
 func wipe(w *world, _ *process) func() {
 	w.directory.wipe()

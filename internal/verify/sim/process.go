@@ -107,6 +107,7 @@ func (w *world) newProcess(name string, info roster.Info, address string) *proce
 		p.address = fmt.Sprint("p", p.pid)
 	}
 	p.record, p.onTimer, p.onSettle = w.checker.Process("", p.pid), p.timerFired, p.settle
+	p.record.Verdicts = true
 	w.processes, w.byAddress[p.address] = append(w.processes, p), p
 	return p
 }

@@ -151,6 +151,7 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if long {
 		w.restAndServe()
 	}
+	w.reportLapses()
 	result.Report = w.checker.Finish(w.now)
 	w.judgeEndings(m, n)
 	n.judgeLosses(&result.Report)

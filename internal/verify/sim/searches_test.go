@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -112,4 +113,22 @@ func TestAStageOfASmallCellOutlastsTheDirectoryAndAGateway(t *testing.T) {
 	moved := slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == record.Lost })
 	s.expect(!moved && c.longestWait < 200*time.Millisecond, "a stream waited %v; a stage was given up: %v", c.longestWait, moved)
 	s.expectNoStepAgain(c, "with a gateway paused")
+}
+
+// No stage fails in resumesMode, so only the end of its lease can excuse a step that runs twice.
+var resumesMode = mode{name: "resumes", maxFaults: 8, healing: 1, replicas: 2, juries: true, faults: []namedFault{
+	gatewayCut, gatewayCut, gatewayDrain, {"kill of a gateway", toGateway(kill)}, {"pause of a gateway", toGateway(pause)},
+	{"cut of a gateway from the directory", toGateway(loseDirectory)}, {"stale view", staleView}, {"outage", outage},
+	{"resume", resume}, {"resume", resume}, {"resume", resume}, {"move", move}, {"move", move}, {"drain", drain}, {"join", join},
+}}
+
+func runResumes(seed uint64, trace io.Writer) Result { return runMode(&resumesMode, seed, trace) }
+
+func TestSeededTroubleOfGatewaysRedoesNoStep(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(300) {
+		if r := runResumes(seed, tracer()); !r.OK() {
+			t.Fatal(&r)
+		}
+	}
 }

@@ -93,6 +93,8 @@ func TestSeeds(t *testing.T) {
 					run = runHistories
 				case *onlyMode == forksMode.name:
 					run = runForks
+				case *onlyMode == resumesMode.name:
+					run = runResumes
 				case *onlyMode == cellsMode:
 					run = runInCells
 				case *onlyMode == zonesMode.name:
