@@ -16,6 +16,9 @@ import (
 // that could not reach it. So the first stage gets no input until the policy has asked all holders. If a stage
 // is better run elsewhere, the generation is then launched again. Each stage is sought once.
 
+// Resumes reports whether the generation goes on with an earlier stream of its client.
+func (g *Generation) Resumes() bool { return g.acceptedAt != 0 }
+
 // Asking reports whether a resume waits for Settle or Recall.
 func (g *Generation) Asking() bool { return g.asking && g.seeking != nil }
 

@@ -11,7 +11,8 @@ import (
 	"fernhollow.example/baton/internal/wire"
 )
 
-// departureMemory outlasts the time for which a generation may go without a token.
+// departureMemory outlasts the time for which a generation may go without a token. After it, a request that
+// comes with no cursor is taken for another with the same prompt.
 const departureMemory = time.Minute
 
 // departure is a request that was sent to another gateway, with its length then.
@@ -32,10 +33,13 @@ func (s *Gateway) sendAway(now clock.Time) {
 	if !s.sendsAway() {
 		return
 	}
-	maps.DeleteFunc(s.sentAway, func(_ departure, at clock.Time) bool { return now-at > departureMemory })
+	if len(s.sentAway) >= maxRemembered {
+		maps.DeleteFunc(s.sentAway, func(_ departure, at clock.Time) bool { return now-at > departureMemory })
+	}
 	for _, g := range s.Generations() {
 		key := departure{planOf(g).request, g.Length()}
 		sentAt, sent := s.sentAway[key]
+		sent = sent && (g.Resumes() || now-sentAt <= departureMemory)
 		cameBack := sent && g.Fresh() && g.ProgressAt() > sentAt
 		if g.Resumable() && !cameBack && now-g.ProgressAt() > health.CutOffTime {
 			s.sentAway[key] = now

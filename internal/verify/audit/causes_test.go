@@ -293,3 +293,69 @@ func TestAStepIsAbandonedOnlyIfItsHolderLetTheResultGo(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewaysCutExcusesNothingOnceItHasHealed(t *testing.T) {
+	for healedFor, broken := range map[time.Duration]bool{0: false, time.Second: true} {
+		s := newScene(Options{AllFaults: true, Permit: 120 * time.Millisecond})
+		s.token(1, 0)
+		s.step(record.Stepped, 0, 1, 0, 1)
+		s.AddFault(Fault{PID: s.procs[0].pid, At: time.Unix(0, int64(s.now)), Until: time.Unix(3, int64(s.now)), Cut: true})
+		s.now += 3*time.Second + healedFor
+		s.resume(record.Failed, 0, 3)
+		s.recompute(3)
+		s.end(record.Completed)
+		if r := s.Finish(s.now); (r.Broken[StepOnce] > 0) != broken {
+			t.Errorf("%v after the cut, want broken to be %v; got\n%v", healedFor, broken, r)
+		}
+	}
+}
+
+func TestWithNoListOfFaultsAResumeNeedsItsGatewaysWord(t *testing.T) {
+	for name, test := range map[string]struct {
+		verdicts            []record.Kind
+		older, idle, broken bool
+	}{
+		"it never gave the holder up":   {broken: true},
+		"it had given the holder up":    {verdicts: []record.Kind{record.GaveUp}},
+		"it had long heard it again":    {verdicts: []record.Kind{record.GaveUp, record.Regained}, broken: true},
+		"the holder never worked again": {idle: true},
+		"its record does not say":       {older: true},
+	} {
+		s := newScene(Options{})
+		s.procs[0].Verdicts = !test.older
+		s.token(1, 0)
+		s.step(record.Stepped, 0, 1, 0, 1)
+		for _, kind := range test.verdicts {
+			s.do(0, record.Event{Kind: kind, Value: 1})
+		}
+		s.now += 6 * time.Second
+		s.resume(record.Cancelled, 0, 3)
+		s.recompute(3)
+		s.end(record.Completed)
+		if s.generation++; !test.idle {
+			s.step(record.Stepped, 0, 1, 0, 0)
+		}
+		if r := s.Finish(s.now); (r.Broken[StepOnce] > 0) != test.broken {
+			t.Errorf("%s: want broken to be %v; got\n%v", name, test.broken, r)
+		}
+	}
+}
+
+func TestAHangUpExcusesOnlyAResumeThatComesLate(t *testing.T) {
+	for delay, broken := range map[time.Duration]bool{4 * time.Second: true, 6 * time.Second: false} {
+		s := newScene(Options{AllFaults: true})
+		s.token(1, 0)
+		s.step(record.Stepped, 0, 1, 0, 1)
+		s.do(0, record.Event{Kind: record.Ended, Value: uint64(record.Cancelled), Count: 1})
+		s.do(1, record.Event{Kind: record.Freed, Binding: 1})
+		s.now += delay
+		s.generation++
+		s.do(0, record.Event{Kind: record.Began, Count: 2, Value: 2, Source: s.generation - 1})
+		s.bind(0, 3, 0)
+		s.recompute(3)
+		s.end(record.Completed)
+		if r := s.Finish(s.now); (r.Broken[StepOnce] > 0) != broken {
+			t.Errorf("after %v, want broken to be %v; got\n%v", delay, broken, r)
+		}
+	}
+}

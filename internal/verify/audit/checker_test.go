@@ -48,7 +48,7 @@ func (s *scene) claimAfterWipe(process int, number uint64) {
 }
 
 func (s *scene) bind(stage, binding, resume int) {
-	s.do(0, record.Event{Kind: record.Placed, Stage: stage, Binding: uint64(binding), Name: nameOf(binding), Epoch: first})
+	s.do(0, record.Event{Kind: record.Placed, Stage: stage, Binding: uint64(binding), Name: nameOf(binding), Epoch: first, Value: uint64(binding)})
 	s.do(0, record.Event{Kind: record.Current, Stage: stage, Binding: uint64(binding), From: resume})
 }
 

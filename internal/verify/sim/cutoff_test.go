@@ -56,3 +56,25 @@ func TestGatewayThatReachesAnotherAgainIsNotCutOff(t *testing.T) {
 	s.expect(!cutOff(), "it takes itself for cut off, though the other misses the stages too")
 	s.verdict()
 }
+
+// No token gets through, and each gateway is cut off before the stream would stall. The client returns after minutes.
+func TestManyGatewaysDoNotPassAClientRound(t *testing.T) {
+	t.Parallel()
+	const gateways = 6
+	var longest time.Duration
+	for seed := range uint64(12) {
+		s := newSeededScript(t, seed, func(s *setup) { s.gateways = gateways })
+		c := s.streaming(10)
+		s.network.partition(&cut{blocks: func(from, to *process) bool { return from.holder != nil && to.holder != nil }})
+		for !c.done && s.now < 5*time.Minute {
+			s.runFor(25 * time.Second)
+			if c.stream != nil {
+				s.after(3*time.Second, isolate(s.world, c.stream.gateway))
+			}
+		}
+		longest = max(longest, s.now-c.tokenAt)
+	}
+	if measured(t, "the wait for an ending was %v", longest); longest > (gateways+1)*30*time.Second {
+		t.Error("want each gateway to send it away at most once")
+	}
+}

@@ -35,6 +35,9 @@ var redoMutants = []policyMutant{
 	{"a gateway's own jury is no witness", "TestLongCutOfALoneGatewaysSharedMachineCostsNoStageItsWork", []patch{
 		{"gateway/health/unplugged.go", "2*beside > len(d.gateways)+1", "beside < 0"},
 	}},
+	{"a lasting memory of departures", "TestManyGatewaysDoNotPassAClientRound", []patch{
+		{"gateway/steer/cutoff.go", "g.Resumes() || ", ""},
+	}},
 	{"notes at the first stage", "TestAResumeOfAnInexactModelWithNotesRedoesNoStep", []patch{
 		{"wire/notes.go", "spec.Inexact && stage == 0", "false"},
 	}},

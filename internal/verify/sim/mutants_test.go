@@ -134,13 +134,22 @@ var mutants = []struct {
 	{"seal of every copy", audit.NoOldEpoch, []patch{
 		{"gateway/owner/repair.go", "o.sealCopies(g.slots[stage].copies[1:], old, now)", "true"},
 	}},
+	{"patience of a search", audit.StepOnce, []patch{
+		{"gateway/health/sought.go", "h.Verdict == Gone", "h.Verdict >= Unreachable"},
+	}},
+	{"results for a resume", audit.StepOnce, []patch{
+		{"stage/holder/remnants.go", "return lingerTime", "return 0"},
+	}},
 	{"seal number", audit.StepOnce, []patch{
 		{"gateway/owner/repair.go", " && m.Number == b.seal.Number", ""},
 	}},
 }
 
 // mutantModes names the mode for a mutant that ordinary seeds seldom put to the test.
-var mutantModes = map[string]string{"jurors' verdict": juriesMode.name, "checksum of an inexact model's tokens": forksMode.name}
+var mutantModes = map[string]string{
+	"jurors' verdict": juriesMode.name, "checksum of an inexact model's tokens": forksMode.name,
+	"patience of a search": resumesMode.name,
+}
 
 // A policy's mutant keeps every promise of safety, and makes users wait. So a test catches it, and not the checker.
 type policyMutant struct {

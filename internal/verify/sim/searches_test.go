@@ -132,3 +132,23 @@ func TestSeededTroubleOfGatewaysRedoesNoStep(t *testing.T) {
 		}
 	}
 }
+
+// The gateway has never heard from the holders of that cell.
+func TestAResumeInAnotherCellGivesASilentHolderUpAsSoon(t *testing.T) {
+	s := newCells(t, standbys, func(s *setup) { s.ownHosts, s.cost = true, 100*time.Microsecond })
+	c := s.streamingVia(s.gatewaysOf(1)[0], 100)
+	lost := s.holdersOf(c)
+	c.stream, c.via = nil, s.gatewaysOf(3)[0]
+	for _, p := range s.gatewaysOf(1) {
+		s.kill(p)
+	}
+	for _, p := range lost {
+		s.crash(p, betweenTurns, true, true)
+	}
+	c.connect()
+	since := s.next(record.Began, 0).At
+	s.awaitTokens(c, 1)
+	measured(t, "the next token came %v after a gateway had taken the resume", s.now-since)
+	s.expect(s.now-since < 500*time.Millisecond, "want under 500 ms")
+	s.finish()
+}
