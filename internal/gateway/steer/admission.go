@@ -235,9 +235,7 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		planOf(g).repeated = s.earnCredit(r, request.Saved())
 	}
 	planOf(g).indexed = s.running.Add(g, wire.PromptKeys(s.config.Spec, r.Names.Chunks, len(r.Prompt)))
-	if s.awaitsVisit(g, now) {
-		s.unrouted = append(s.unrouted, g)
-	} else if !s.holdLaunch(g, now) {
+	if !s.holdLaunch(g, now) {
 		s.launch(g, home, &request, now)
 	}
 	s.tickBy(now+tickEvery, now)

@@ -172,10 +172,6 @@ func (s *Gateway) tendScope(now clock.Time) {
 		s.listWanted(now)
 		s.settleView(now)
 	}
-	s.unrouted = slices.DeleteFunc(s.unrouted, func(g *owner.Generation) bool { return g.Routed() || g.Ended() })
-	for _, g := range s.unrouted {
-		s.noteChange(g)
-	}
 }
 
 func (s *Gateway) markForeign() {
@@ -255,14 +251,4 @@ func (s *Gateway) visitCells(sought []int, now clock.Time) {
 		s.listWanted(now)
 		s.settleView(now)
 	}
-}
-
-// awaitsVisit reports whether a resume must wait for the first answer of a foreign holder that its cursor names.
-func (s *Gateway) awaitsVisit(g *owner.Generation, now clock.Time) bool {
-	for stage := 0; stage < s.config.Spec.Stages && s.scope.foreign > 0; stage++ {
-		if h, _ := s.earlierHolders(g.Earlier(), stage); h != nil && h.Foreign && listingOf(peerOf(h)).expected(now) {
-			return true
-		}
-	}
-	return false
 }

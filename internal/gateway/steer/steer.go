@@ -95,7 +95,6 @@ type Gateway struct {
 	introductions introductions
 
 	changed          []*owner.Generation
-	unrouted         []*owner.Generation // see awaitsVisit
 	linkLines        []*linkLine
 	round            round
 	tickedAt, tickAt clock.Time
