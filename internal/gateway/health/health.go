@@ -161,6 +161,7 @@ type Detector struct {
 	candidatesAt      clock.Time // see pollCandidates
 	wantsCandidates   bool
 	dialedAt          clock.Time // see redial
+	foundLostAt       clock.Time // see Overdue
 	probedAt          clock.Time // see watchProbations
 	strain            strain
 	// These ration all that lateness makes the gateway send. wanted is for grantPolls.

@@ -143,7 +143,7 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 		h.noteLoss(now)
 	}
 	h.Revoke, h.likelyLost = d.timedOut(h, now), d.likelyLost(h, now)
-	h.lapsed = h.lapsed && !h.Revoke
+	d.noteRevoke(h, now)
 	if h.inquiry.suspect == h {
 		h.inquiry.concluded = h.inquiry.concluded || h.Revoke
 		d.inquire(h, now)

@@ -37,8 +37,8 @@ type stageQuestions struct {
 	last, sent uint64
 	due        bool // some holder has not had them all
 	waited     bool // some search did, at the last look
-	// All holders have answered up to byAll, or have been given up.
-	byAll uint64
+	// All holders have answered up to byAll, or have been given up. For byPrompt they may also be overdue.
+	byAll, byPrompt uint64
 }
 
 func mayAnswer(h *health.Holder) bool { return !h.GivenUp() && !h.Link.Revoked() }
@@ -64,10 +64,13 @@ func (pending *search) withdraw() {
 	clear(pending.asked)
 }
 
-// awaitsAnswers waits for suspects too, since any holder may have got furthest. Package health says for how long.
+// awaitsAnswers waits for suspects too, since any holder may have got furthest. But a verdict can take seconds,
+// so one that is overdue holds up only the searches that miss something.
 func (s *Gateway) awaitsAnswers(pending *search) bool {
 	for stage, own := range pending.asked {
-		if own != nil && own.number > s.questions.stages[stage].byAll {
+		switch q := &s.questions.stages[stage]; {
+		case own == nil || own.number <= q.byAll:
+		case own.number > q.byPrompt || !s.accountsFor(pending, stage):
 			return true
 		}
 	}
@@ -120,19 +123,24 @@ func (s *Gateway) countAnswers(stage int) {
 	if len(q.list) == 0 {
 		return
 	}
-	wasByAll := q.byAll
-	q.byAll = q.sent
+	before := q.byPrompt
+	q.byAll, q.byPrompt = q.sent, q.sent
 	for _, h := range s.fleet.Column(stage) {
-		if l := listingOf(peerOf(h)); !h.GivenUp() {
-			q.due = q.due || mayAnswer(h) && l.asked < q.list[len(q.list)-1].number
-			q.byAll = min(q.byAll, l.answered)
+		if h.GivenUp() {
+			continue
+		}
+		l := listingOf(peerOf(h))
+		q.due = q.due || mayAnswer(h) && l.asked < q.list[len(q.list)-1].number
+		q.byAll = min(q.byAll, l.answered)
+		if !s.health.Overdue(h) || l.expected(s.tickedAt) {
+			q.byPrompt = min(q.byPrompt, l.answered)
 		}
 	}
-	if q.byAll <= wasByAll {
+	if q.byPrompt <= before {
 		return
 	}
 	for _, one := range q.list {
-		news := one.number > wasByAll && one.number <= q.byAll
+		news := one.number > before && one.number <= q.byPrompt
 		if news && one.search != nil && !s.awaitsAnswers(one.search) {
 			s.noteChange(one.search.generation)
 		}

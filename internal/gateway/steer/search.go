@@ -2,6 +2,8 @@ package steer
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
@@ -30,7 +32,7 @@ type located struct {
 }
 
 // seek reports whether a resume looks for its state. It asks every holder at first, and those of a stage again if that
-// is lost later, before its state was found. It goes on when each has answered or has been given up.
+// is lost later, before its state was found. It goes on when each has answered or has been given up: see awaitsAnswers.
 func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
 	if g.Routed() && g.Asking() {
 		s.searchOf(g)
@@ -88,6 +90,19 @@ func (pending *search) knowsResults(stage int) bool {
 	return g.Routed() && asked != nil && listingOf(g.Current(stage).Peer()).answered >= asked.number
 }
 
+// accountsFor reports whether a stage's running binding has been found, or else its holder has failed and its standby has answered.
+func (s *Gateway) accountsFor(pending *search, stage int) bool {
+	g := pending.generation
+	if best := pending.best[stage]; !g.Seeks(stage) || best.Length > 0 && best.Role == wire.Current {
+		return true
+	}
+	holder, standby := s.earlierHolders(g.Earlier(), stage)
+	if holder == nil || holder.Leaving || !holder.GivenUp() {
+		return false
+	}
+	return standby == nil || standby.GivenUp() || listingOf(peerOf(standby)).answered >= pending.asked[stage].number
+}
+
 // isBetter goes first by the steps that an answer spares a resume. A copy may spare more than a holder that was given up earlier.
 func isBetter(g *owner.Generation, a, than wire.Answer) bool {
 	seen := g.Length() - 1
@@ -115,9 +130,19 @@ func (s *Gateway) endSearch(g *owner.Generation) {
 	}
 }
 
+// tendSearches also has those go on that waited for an overdue holder. A late gateway looks far more often than it could do that.
 func (s *Gateway) tendSearches(now clock.Time) {
 	s.tendIntroductions(now)
 	s.tendQuestions()
+	if len(s.searches) == 0 || now < s.searchesDue {
+		return
+	}
+	s.searchesDue = now + tickEvery
+	for _, id := range slices.Sorted(maps.Keys(s.searches)) {
+		if pending := s.searches[id]; !s.awaitsAnswers(pending) {
+			s.noteChange(pending.generation)
+		}
+	}
 }
 
 func (s *Gateway) takeAnswer(p *owner.Peer, m *wire.Answer, now clock.Time) {

@@ -99,6 +99,7 @@ type Gateway struct {
 	round            round
 	tickedAt, tickAt clock.Time
 	surveyedAt       clock.Time
+	searchesDue      clock.Time
 	restUntil        clock.Time // see Ticked
 	exposed          int
 	visits           int

@@ -38,6 +38,12 @@ var redoMutants = []policyMutant{
 	{"a lasting memory of departures", "TestManyGatewaysDoNotPassAClientRound", []patch{
 		{"gateway/steer/cutoff.go", "g.Resumes() || ", ""},
 	}},
+	{"overdue bystanders hold no search up", "TestOnlyAResumeThatMissesItsStateWaitsForAnOverdueHolder", []patch{
+		{"gateway/steer/questions.go", "!s.health.Overdue(h) || ", "true || "},
+	}},
+	{"missing state is waited for", "TestOnlyAResumeThatMissesItsStateWaitsForAnOverdueHolder", []patch{
+		{"gateway/steer/questions.go", " || !s.accountsFor(pending, stage)", ""},
+	}},
 	{"notes at the first stage", "TestAResumeOfAnInexactModelWithNotesRedoesNoStep", []patch{
 		{"wire/notes.go", "spec.Inexact && stage == 0", "false"},
 	}},

@@ -152,3 +152,34 @@ func TestAResumeInAnotherCellGivesASilentHolderUpAsSoon(t *testing.T) {
 	s.expect(s.now-since < 500*time.Millisecond, "want under 500 ms")
 	s.finish()
 }
+
+// Witnesses reach that holder, so its verdict would take 1.7 s.
+func TestOnlyAResumeThatMissesItsStateWaitsForAnOverdueHolder(t *testing.T) {
+	t.Parallel()
+	for _, state := range []string{"in place", "lost", "moved there"} {
+		s := newScript(t, replicas(4), func(s *setup) { s.cost = 100 * time.Microsecond })
+		c, other := s.streaming(20), s.streaming(20)
+		s.runFor(2 * time.Second)
+		last := s.at(c, 2)
+		late := s.pick(func(p *process) bool { return p.info.Stage == 2 && p != last && p != s.at(other, 2) })
+		s.hangUpInAStep(c)
+		s.runFor(20 * time.Millisecond)
+		switch state {
+		case "lost":
+			s.kill(last)
+		case "moved there":
+			late, c.request.Earlier.Holders = last, c.request.Earlier.Holders[:2]
+		}
+		s.after(time.Second, s.part(s.gateway(), []*process{late}))
+		since := s.now
+		c.connect()
+		s.awaitTokens(c, 1)
+		measured(t, "with its state %s, the next token took %v", state, s.now-since)
+		if late == last {
+			s.expectNoStepAgain(c, state)
+		} else {
+			s.expect(s.now-since < 300*time.Millisecond, "want about one permit")
+			s.finish()
+		}
+	}
+}
