@@ -44,6 +44,9 @@ var redoMutants = []policyMutant{
 	{"missing state is waited for", "TestOnlyAResumeThatMissesItsStateWaitsForAnOverdueHolder", []patch{
 		{"gateway/steer/questions.go", " || !s.accountsFor(pending, stage)", ""},
 	}},
+	{"a handover before a lease ends", "TestAStageHandsItsWorkOverBeforeItsLeaseRunsOut", []patch{
+		{"gateway/health/lapsing.go", "h.Report.Lapsing", "false"},
+	}},
 	{"notes at the first stage", "TestAResumeOfAnInexactModelWithNotesRedoesNoStep", []patch{
 		{"wire/notes.go", "spec.Inexact && stage == 0", "false"},
 	}},

@@ -183,3 +183,26 @@ func TestOnlyAResumeThatMissesItsStateWaitsForAnOverdueHolder(t *testing.T) {
 		}
 	}
 }
+
+// The directory goes just after the stage has claimed its name, so the stage never gets a jury.
+func TestAStageHandsItsWorkOverBeforeItsLeaseRunsOut(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*setup){"no standbys": func(*setup) {}, "standbys": standbys} {
+		s := newScript(t, replicas(2), threeGateways, change, func(s *setup) { s.stages = 1 })
+		s.seatJuries()
+		newcomer := s.startStage(2, 0, "", false)
+		newcomer.losesChanges, newcomer.missesAnswers = true, true
+		s.runFor(100 * time.Millisecond)
+		s.after(10*time.Second, s.directory.outage())
+		for range 12 {
+			s.request(20, 400)
+		}
+		s.runFor(500 * time.Millisecond)
+		s.expect(newcomer.holder.Live() > 0, "the newcomer has no work")
+		s.awaitClients()
+		newcomer.losesChanges, newcomer.missesAnswers = false, false
+		measured(t, "%s: a stream waited %v", name, longestWait(s.clients))
+		s.expect(longestWait(s.clients) < 500*time.Millisecond, "want under 500 ms")
+		s.finishSmoothly()
+	}
+}
