@@ -75,6 +75,8 @@ type Report struct {
 	Draining bool
 	// Halting means that the time for its drain is up. See [Flushed].
 	Halting bool
+	// Lapsing means that its lease is running out.
+	Lapsing bool
 	// Crowding is as in link.Table.
 	Crowding time.Duration
 }
@@ -132,7 +134,7 @@ func (m *Report) fields(c *codec.Codec) {
 	codec.List(c, &m.Unheard, (*codec.Codec).Uint64)
 	c.Count(&m.Working)
 	m.CPU.fields(c)
-	c.Flags(&m.Draining, &m.Halting)
+	c.Flags(&m.Draining, &m.Halting, &m.Lapsing)
 	crowded, heavy := m.Crowding > 0, m.Extras != 0 || m.Longest != 0
 	loading := m.Loads > 0 || m.Read > 0
 	c.Flags(&m.Diskless, &crowded, &heavy, &loading)

@@ -243,6 +243,7 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	h.silence = silence{}
 	d.judgeSpeed(h, now)
 	d.judgeNetwork(h, now)
+	d.judgeLease(h, now)
 	d.decide(h, now)
 }
 

@@ -159,14 +159,11 @@ func (d *Detector) witnesses(suspect *Holder) *contact {
 func (d *Detector) cutFor(h *Holder, now clock.Time) time.Duration {
 	openedAt := h.inquiry.openedAt
 	cut := d.inContactFor(d.witnesses(h), openedAt, now)
-	if overdueRenewal(d.links.SinceRenewal(now), d.links.LeaseLeft(now)) || d.seemsUnplugged(now) {
+	if d.links.Lapsing(now) || d.seemsUnplugged(now) {
 		return cut
 	}
 	return max(cut, d.inContactFor(&d.anyone, max(openedAt, d.elsewhere.last), now))
 }
-
-// overdueRenewal reports whether a lease has run down by nearly half, which neither a directory nor a jury allows if it is reached.
-func overdueRenewal(unrenewed, left time.Duration) bool { return 9*unrenewed > 4*(unrenewed+left) }
 
 func (d *Detector) inContactFor(c *contact, from, now clock.Time) time.Duration {
 	if !d.unbroken(c, now) {

@@ -29,10 +29,10 @@ var healthMutants = []policyMutant{
 		{"gateway/health/redials.go", "d.elsewhere.since > max(h.suspectedAt, h.dialedAt)", "false"},
 	}},
 	{"a limit with no witness", "TestTheLossOfAllOtherMachinesIsFoundWithNoWitness", []patch{
-		{"gateway/health/witnesses.go", "if overdueRenewal(", "if true || overdueRenewal("},
+		{"gateway/health/witnesses.go", "if d.links.Lapsing(", "if true || d.links.Lapsing("},
 	}},
 	{"a lease that runs down as a sign of a cut", "TestLongCutOfASharedMachineCostsNoStageItsWork", []patch{
-		{"gateway/health/witnesses.go", "if overdueRenewal(", "if false && overdueRenewal("},
+		{"gateway/health/witnesses.go", "if d.links.Lapsing(", "if false && d.links.Lapsing("},
 	}},
 	{"another gateway that reaches a stage", "TestGatewayThatAloneMissesAStageSendsItsClientsAwayInTime", []patch{
 		{"gateway/health/gateways.go", "(c.refuted || alone)", "alone"},
