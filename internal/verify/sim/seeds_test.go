@@ -95,6 +95,8 @@ func TestSeeds(t *testing.T) {
 					run = runForks
 				case *onlyMode == resumesMode.name:
 					run = runResumes
+				case *onlyMode == tiersMode:
+					run = runInTiers
 				case *onlyMode == cellsMode:
 					run = runInCells
 				case *onlyMode == zonesMode.name:
