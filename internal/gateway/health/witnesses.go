@@ -31,7 +31,8 @@ type inquiry struct {
 	askedAt   clock.Time
 	strain    strain // at askedAt
 	questions []*link.Question
-	concluded bool // the suspect was given up
+	beside    []*link.Question // about a neighbour, since the suspect may have exited alone
+	concluded bool             // the suspect was given up
 }
 
 func (q *inquiry) finding() link.Finding { return findingOf(q.questions) }
@@ -52,7 +53,7 @@ func (q *inquiry) covers(h *Holder) bool {
 	case !q.suspect.judged() && !q.concluded: // its link has ended, and nothing more will be found out
 		return false
 	}
-	return q.suspect == h || h.domain.heardAt <= q.openedAt
+	return q.suspect == h || h.domain.heardAt <= q.openedAt && findingOf(q.beside) != link.Reached
 }
 
 // inquiryAbout returns a suspect's inquiry. It opens one only if some stream needs the answer.
@@ -114,7 +115,20 @@ func (d *Detector) askWitnesses(h *Holder, now clock.Time) {
 	for _, w := range witnesses[:min(len(witnesses), witnessCount)] {
 		q.questions = append(q.questions, w.Link.Session().AskAbout(suspect, wait, now))
 	}
+	if other := h.silentNeighbour(); other != nil && len(witnesses) > 0 {
+		q.beside = append(q.beside, witnesses[0].Link.Session().AskAbout(other.Link.Session(), wait, now))
+	}
 	q.askedAt, q.strain = now, d.strainBeside(h)
+}
+
+// silentNeighbour returns another holder that a suspect's inquiry would cover, or nil.
+func (h *Holder) silentNeighbour() *Holder {
+	for _, other := range h.domain.holders {
+		if askable := other.dialed() && !other.GivenUp(); askable && other != h && h.inquiry.covers(other) {
+			return other
+		}
+	}
+	return nil
 }
 
 func handshakeTime(s *link.Session) time.Duration { return handshakeTrips * s.Quickest() }

@@ -47,6 +47,9 @@ var redoMutants = []policyMutant{
 	{"a handover before a lease ends", "TestAStageHandsItsWorkOverBeforeItsLeaseRunsOut", []patch{
 		{"gateway/health/lapsing.go", "h.Report.Lapsing", "false"},
 	}},
+	{"a question about a neighbour", "TestAnExitBehindACutLinkCostsItsNeighboursNoWork", []patch{
+		{"gateway/health/witnesses.go", " && findingOf(q.beside) != link.Reached", ""},
+	}},
 	{"notes at the first stage", "TestAResumeOfAnInexactModelWithNotesRedoesNoStep", []patch{
 		{"wire/notes.go", "spec.Inexact && stage == 0", "false"},
 	}},

@@ -206,3 +206,18 @@ func TestAStageHandsItsWorkOverBeforeItsLeaseRunsOut(t *testing.T) {
 		s.finishSmoothly()
 	}
 }
+
+// The gateway cannot see the exit, and witnesses do not reach that process.
+func TestAnExitBehindACutLinkCostsItsNeighboursNoWork(t *testing.T) {
+	t.Parallel()
+	for stage := range 3 {
+		s := newScript(t, func(s *setup) { s.ownHosts = true })
+		c := s.streaming(20)
+		machine := s.holdersOf(c)
+		s.after(time.Second, s.part(s.gateway(), machine))
+		s.kill(machine[stage])
+		s.finish()
+		lost := s.gateway().owner.Stats().Evictions
+		s.expect(lost == 1, "measured: %d stages lost their work with stage %d", lost, stage)
+	}
+}
