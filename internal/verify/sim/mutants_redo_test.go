@@ -23,7 +23,7 @@ var redoMutants = []policyMutant{
 	{"a search waits for the verdict", "TestAResumeWaitsForTheLinkThatComesBackLast", []patch{
 		{"gateway/health/sought.go", "h.Verdict == Gone", "h.Verdict >= Unreachable"},
 	}},
-	{"a search has silence judged", "TestAResumeThatHasLostAStageWaitsAsLongAsAnyStream", []patch{
+	{"a search has silence judged", "TestASearchForMovedStateHasASilentHolderJudged", []patch{
 		{"gateway/health/sought.go", "return h.sought || ", "return "},
 	}},
 	{"results outlast a gateway's cut", "TestTheResultsOfAStreamThatWasSentAwayOutlastAnOutageOfAllGateways", []patch{

@@ -21,6 +21,12 @@ func (s *script) expectNoStepAgain(c *client, what string) {
 	s.expect(c.err == nil && s.stepsAgain() == 0, "measured: %s: it ended with %v, and %d steps ran again", what, c.err, s.stepsAgain())
 }
 
+// misname has the cursor name another holder for a stage, as if the client had missed a move from there.
+func (c *client) misname(p *process) {
+	c.request.Earlier.Holders = slices.Clone(c.request.Earlier.Holders)
+	c.request.Earlier.Holders[p.info.Stage] = uint32(p.links.Instance())
+}
+
 func threeGateways(s *setup) { s.gateways = 3 }
 
 // After a gateway's own cut, TCP brings each connection back at its own time.
@@ -38,7 +44,7 @@ func TestAResumeWaitsForTheLinkThatComesBackLast(t *testing.T) {
 			s.after(3900*time.Millisecond, s.part(s.gateway(), []*process{last}))
 			s.runFor(3200 * time.Millisecond)
 			if !cursorNamesIt {
-				c.request.Earlier.Holders = c.request.Earlier.Holders[:2]
+				c.misname(s.pick(func(p *process) bool { return p.info.Stage == 2 && p != last }))
 			}
 			c.connect()
 			s.expectNoStepAgain(c, name)
@@ -168,7 +174,8 @@ func TestOnlyAResumeThatMissesItsStateWaitsForAnOverdueHolder(t *testing.T) {
 		case "lost":
 			s.kill(last)
 		case "moved there":
-			late, c.request.Earlier.Holders = last, c.request.Earlier.Holders[:2]
+			c.misname(late)
+			late = last
 		}
 		s.after(time.Second, s.part(s.gateway(), []*process{late}))
 		since := s.now
@@ -220,4 +227,22 @@ func TestAnExitBehindACutLinkCostsItsNeighboursNoWork(t *testing.T) {
 		lost := s.gateway().owner.Stats().Evictions
 		s.expect(lost == 1, "measured: %d stages lost their work with stage %d", lost, stage)
 	}
+}
+
+// Nothing but the search makes the gateway miss that holder, and the directory is slow to drop it.
+func TestASearchForMovedStateHasASilentHolderJudged(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, func(s *setup) { s.cost, s.lease = 100*time.Microsecond, longLease })
+	c := s.streaming(20)
+	last := s.at(c, 2)
+	c.hangUp(0)
+	s.runFor(100 * time.Millisecond)
+	s.crash(last, betweenTurns, true, true)
+	c.misname(s.pick(func(p *process) bool { return p.info.Stage == 2 }))
+	since := s.now
+	c.connect()
+	s.awaitTokens(c, 1)
+	measured(t, "the next token took %v", s.now-since)
+	s.expect(s.now-since < 400*time.Millisecond, "want under 400 ms")
+	s.finish()
 }
