@@ -147,6 +147,8 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 	if h.inquiry.suspect == h {
 		h.inquiry.concluded = h.inquiry.concluded || h.Revoke
 		d.inquire(h, now)
+	} else {
+		d.askAboutNeighbour(h, now)
 	}
 	d.redial(h, now)
 }

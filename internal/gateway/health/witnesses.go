@@ -32,6 +32,7 @@ type inquiry struct {
 	strain    strain // at askedAt
 	questions []*link.Question
 	beside    []*link.Question // about a neighbour, since the suspect may have exited alone
+	witness   *Holder          // the latest
 	concluded bool             // the suspect was given up
 }
 
@@ -115,20 +116,21 @@ func (d *Detector) askWitnesses(h *Holder, now clock.Time) {
 	for _, w := range witnesses[:min(len(witnesses), witnessCount)] {
 		q.questions = append(q.questions, w.Link.Session().AskAbout(suspect, wait, now))
 	}
-	if other := h.silentNeighbour(); other != nil && len(witnesses) > 0 {
-		q.beside = append(q.beside, witnesses[0].Link.Session().AskAbout(other.Link.Session(), wait, now))
+	if len(witnesses) > 0 {
+		q.witness = witnesses[0]
 	}
 	q.askedAt, q.strain = now, d.strainBeside(h)
 }
 
-// silentNeighbour returns another holder that a suspect's inquiry would cover, or nil.
-func (h *Holder) silentNeighbour() *Holder {
-	for _, other := range h.domain.holders {
-		if askable := other.dialed() && !other.GivenUp(); askable && other != h && h.inquiry.covers(other) {
-			return other
-		}
+// askAboutNeighbour is for a holder that another's inquiry covers. A witness that reaches it says so at once.
+func (d *Detector) askAboutNeighbour(h *Holder, now clock.Time) {
+	q := h.inquiry
+	if q.beside != nil || q.witness == nil {
+		return
 	}
-	return nil
+	if h.needed() && q.witness.dialed() {
+		q.beside = append(q.beside, q.witness.Link.Session().AskAbout(h.Link.Session(), d.answerTime(h), now))
+	}
 }
 
 func handshakeTime(s *link.Session) time.Duration { return handshakeTrips * s.Quickest() }
