@@ -23,15 +23,14 @@ package baton
 
 import (
 	"cmp"
-	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"time"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/process"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/model"
 	"fernhollow.example/baton/transport"
 	"fernhollow.example/baton/transport/tcp"
@@ -62,13 +61,13 @@ type NodeStats struct {
 }
 
 // AnyFree takes the lowest replica, or gateway index, whose name is free.
-const AnyFree = -1
+const AnyFree = process.AnyFree
 
 // DefaultDrainTimeout is the default of Node.DrainTimeout.
 const DefaultDrainTimeout = 15 * time.Minute
 
 // ErrStopped fails the generations of a gateway that was closed, or whose drain timed out.
-var ErrStopped = errors.New("the gateway has stopped")
+var ErrStopped = process.ErrStopped
 
 // Node is what every process needs to join a cluster. Only Directory is required.
 type Node struct {
@@ -112,63 +111,10 @@ func (n Node) withDefaults() (Node, error) {
 	return n, nil
 }
 
-// drainSilence is how long Drain waits for a process that has no name and does not answer.
-const drainSilence = 30 * time.Second
-
-// Drain drains a stage or a gateway anywhere in the cluster, and returns when it has left. It returns an
-// error if the drain timed out, or if the process ended without saying that its work was done.
-func Drain(ctx context.Context, config Node, name string) error {
-	config, err := config.withDefaults()
+func (n Node) prepare(p *process.Process, m Model, info roster.Info) (model.Spec, error) {
+	n, err := n.withDefaults()
 	if err != nil {
-		return err
+		return model.Spec{}, err
 	}
-	holder, err := config.Directory.Lookup(ctx, name)
-	if err != nil {
-		return fmt.Errorf("drain %s: %w", name, err)
-	}
-	return DrainHolder(ctx, config, holder)
-}
-
-// DrainHolder is Drain for the one process that a record describes, whoever has its name by now.
-func DrainHolder(ctx context.Context, config Node, holder directory.Record) error {
-	config, err := config.withDefaults()
-	if err != nil {
-		return err
-	}
-	name := holder.Name
-	listening, stopListening := context.WithCancel(ctx)
-	defer stopListening()
-	outcome, err := node.AskToDrain(ctx, listening, config.Transport, holder)
-	if err != nil {
-		return err
-	}
-	for heardAt := time.Now(); ; {
-		select {
-		case err, said := <-outcome:
-			if said {
-				return err
-			}
-			outcome = nil
-		case <-time.After(noticeTime):
-		case <-ctx.Done():
-			return fmt.Errorf("%s is still draining: %w", name, ctx.Err())
-		}
-		present, err := config.Directory.Lookup(ctx, name)
-		// With no name it may only have lost its lease, and then goes on with its work.
-		nameless := errors.Is(err, directory.ErrNotFound) || err == nil && present.Instance != holder.Instance
-		asking, cancel := context.WithTimeout(ctx, time.Second)
-		switch {
-		case outcome == nil:
-			outcome, err = node.AskToDrain(asking, listening, config.Transport, holder)
-		case nameless:
-			_, err = node.Ask(asking, config.Transport, holder, node.TopicDrain, "")
-		}
-		refused := asking.Err() == nil && outcome == nil
-		cancel()
-		if err == nil || !nameless {
-			heardAt = time.Now()
-		} else if len(outcome) == 0 && (refused || time.Since(heardAt) > drainSilence) {
-			return fmt.Errorf("%s has gone without finishing its drain, or without saying so: %w", name, err)
-		}
-	}
+	return p.Prepare(process.Config(n), m, info)
 }

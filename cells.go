@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"fernhollow.example/baton/internal/gateway/cursor"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/relay"
 	"fernhollow.example/baton/internal/gateway/steer"
@@ -23,7 +24,7 @@ type relaying struct {
 }
 
 // findOwner has the request accepted by some gateway, or returns its refusal.
-func (k *sink) findOwner(ctx context.Context, order *owner.Request, brought receipt) error {
+func (k *sink) findOwner(ctx context.Context, order *owner.Request, brought cursor.Receipt) error {
 	err := k.offer(ctx, order, brought)
 	if !errors.Is(err, errAskingCells) {
 		return err

@@ -12,17 +12,17 @@ import (
 
 // followControls has the gateway obey cordons and shares, and returns once it knows them.
 func (g *Gateway) followControls(ctx context.Context) error {
-	store, ok := g.process.config.Directory.(directory.ControlStore)
+	store, ok := g.process.Config.Directory.(directory.ControlStore)
 	if !ok {
 		return nil
 	}
-	n := g.process.node
+	n := g.process.Node
 	known, setKnown := context.WithCancel(n.Context())
 	defer setKnown()
 	var serial int64
 	n.Inspect(func(clock.Time) { serial = g.controls.Serial }) // of a saved view
 	cordoned, announced := false, true
-	go control.Follow(n.Context(), store, g.process.config.Logger, func(controls control.Controls) {
+	go control.Follow(n.Context(), store, g.process.Config.Logger, func(controls control.Controls) {
 		defer setKnown()
 		if controls.Serial != serial {
 			serial = controls.Serial
@@ -33,19 +33,19 @@ func (g *Gateway) followControls(ctx context.Context) error {
 			announced = g.publish(n.Context(), func(info *roster.Info) { info.Draining = cordoned }) == nil
 		}
 	})
-	return g.process.await(ctx, known)
+	return g.process.Await(ctx, known)
 }
 
 func (g *Gateway) isAt(places func(host, zone string) bool) bool {
-	return places(g.process.config.Host, g.process.config.Zone)
+	return places(g.process.Config.Host, g.process.Config.Zone)
 }
 
 // obey needs the node's lock. A gateway that is cordoned itself does all of a drain but leave.
 func (g *Gateway) obey(controls control.Controls, now clock.Time) {
 	g.controls = controls
 	g.owner.SetCordons(controls.Cordoned, now)
-	switch n, cordoned := g.process.node, g.isAt(controls.Cordoned); {
-	case g.process.draining.Load() || cordoned == g.draining:
+	switch n, cordoned := g.process.Node, g.isAt(controls.Cordoned); {
+	case g.process.Draining.Load() || cordoned == g.draining:
 	case cordoned:
 		g.beginDrain(now)
 		go n.Until(n.Context(), g.handOffForCordon)
@@ -57,7 +57,7 @@ func (g *Gateway) obey(controls control.Controls, now clock.Time) {
 
 // handOffForCordon reports whether it has no more to do.
 func (g *Gateway) handOffForCordon(now clock.Time) bool {
-	if !g.draining || g.process.draining.Load() {
+	if !g.draining || g.process.Draining.Load() {
 		return true
 	}
 	g.handOff(now)
@@ -70,7 +70,7 @@ func (g *Gateway) workAt(question string) ([]byte, error) {
 		return nil, err
 	}
 	var work control.Work
-	g.process.node.Inspect(func(clock.Time) {
+	g.process.Node.Inspect(func(clock.Time) {
 		work.Streams, work.Copies = g.owner.WorkAt(place.Has)
 		if g.isAt(place.Has) {
 			work.Streams = g.streams() + int(g.arriving.Load())

@@ -86,8 +86,8 @@ type GatewayStats struct {
 
 // Stats returns the present figures.
 func (g *Gateway) Stats() GatewayStats {
-	stats := GatewayStats{Node: g.process.node.Stats()}
-	g.process.node.Inspect(func(clock.Time) {
+	stats := GatewayStats{Node: g.process.Node.Stats()}
+	g.process.Node.Inspect(func(clock.Time) {
 		stats.OwnerStats, stats.DroppedHookCalls = OwnerStats(g.owner.Stats()), g.hooks.dropped
 	})
 	stats.RefusedOverloaded += g.frontRefusals.Load()
@@ -99,7 +99,7 @@ func (g *Gateway) NoteRefusal() { g.frontRefusals.Add(1) }
 
 // LongestWait returns the longest that a generation has now been waiting since its last token. It leaves out batch work.
 func (g *Gateway) LongestWait() (longest time.Duration) {
-	g.process.node.Inspect(func(now clock.Time) {
+	g.process.Node.Inspect(func(now clock.Time) {
 		for _, k := range g.sinks() {
 			if len(k.tokens) > 0 && k.tier > Batch {
 				longest = max(longest, now-k.lastAt)
@@ -118,6 +118,6 @@ func (g *Gateway) Holders() (views []HolderView) {
 }
 
 func (g *Gateway) ownerViews() (views []steer.HolderView) {
-	g.process.node.Inspect(func(clock.Time) { views = g.owner.Holders() })
+	g.process.Node.Inspect(func(clock.Time) { views = g.owner.Holders() })
 	return views
 }

@@ -12,11 +12,13 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/internal/gateway/cells"
+	"fernhollow.example/baton/internal/gateway/cursor"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/gateway/steer"
 	"fernhollow.example/baton/internal/operate/control"
 	"fernhollow.example/baton/internal/operate/opinion"
+	"fernhollow.example/baton/internal/process"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/model"
@@ -62,7 +64,7 @@ var (
 	// ErrTooLarge is for a request that no stage could hold, even if it were idle.
 	ErrTooLarge = placement.ErrTooLarge
 	// ErrOtherModel is for a resume whose answer another model began. Another gateway may take it.
-	ErrOtherModel = errors.New("the cursor is not of this gateway's model")
+	ErrOtherModel = cursor.ErrOtherModel
 )
 
 // OverloadedError is an [ErrOverloaded] with its cause, and a guess at when there will be room.
@@ -168,11 +170,11 @@ type GatewayConfig struct {
 
 // Gateway is a running gateway. It is safe for concurrent use.
 type Gateway struct {
-	process       process
+	process       process.Process
 	config        GatewayConfig
 	spec          model.Spec
 	fingerprint   string
-	cursorModel   string
+	cursors       cursor.Issuer
 	hooks         hooks
 	notifier      notifier
 	deliveryWait  atomic.Int64 // a time.Duration
@@ -183,7 +185,7 @@ type Gateway struct {
 	owner *steer.Gateway
 	departure
 	others   otherVersions
-	resumes  resumeLedger
+	resumes  cursor.Ledger
 	troubles troubles
 	controls control.Controls
 }
@@ -198,29 +200,34 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	g.others = otherVersions{gateways: map[string]foreigner{}, stages: map[string]foreigner{}}
 	p := &g.process
 	var err error
-	if g.spec, err = p.prepare(config.Node, config.Model, roster.Info{Role: roster.Gateway, URL: config.URL}); err != nil {
+	if g.spec, err = config.prepare(p, config.Model, roster.Info{Role: roster.Gateway, URL: config.URL}); err != nil {
 		return nil, err
 	}
-	g.fingerprint, g.cursorModel, g.hooks.gateway = roster.Fingerprint(g.spec), cursorModelOf(g.spec), g
+	g.fingerprint, g.hooks.gateway = roster.Fingerprint(g.spec), g
+	g.cursors = cursor.Issuer{
+		Model: cursor.ModelOf(g.spec), Stages: g.spec.Stages, NamesBuild: g.spec.Settings == "",
+		Secret: config.CursorSecret, AcceptedSecret: config.AcceptedCursorSecret, SignedOnly: config.SignedResumesOnly,
+		Cluster: func() uint64 { return p.Node.Incarnation() },
+	}
 	g.owner = steer.New(steer.Config{
 		Spec: g.spec, Permit: config.Permit, Standby: placement.Standby(config.Standby), MaxGenerations: config.MaxGenerations, NoZoneReserve: config.NoZoneReserve,
 		RefusedUnread: g.frontRefusals.Load, CellSize: config.cellSize,
-		Random: node.NewRandom(), Audit: p.recorder(), Logger: p.config.Logger, WhyUnreachable: g.whyUnreachable,
+		Random: node.NewRandom(), Audit: p.Recorder(), Logger: p.Config.Logger, WhyUnreachable: g.whyUnreachable,
 		DeliveryWait: func() time.Duration { return time.Duration(g.deliveryWait.Load()) },
 		ClockStart:   time.Duration(time.Now().UnixNano()) - clock.Now(),
 	})
-	p.juror = &node.JurorConfig{Host: p.config.Host, Zone: p.config.Zone, Folder: config.Folder}
-	p.info.Series, p.startDrain = g.owner.Series(), g.Drain
-	if err := p.listen(gatewayMachine{g.owner, g}, g.answer); err != nil {
+	p.Juror = &node.JurorConfig{Host: p.Config.Host, Zone: p.Config.Zone, Folder: config.Folder}
+	p.Info.Series, p.StartDrain = g.owner.Series(), g.Drain
+	if err := p.Listen(gatewayMachine{g.owner, g}, g.answer); err != nil {
 		return nil, err
 	}
-	context.AfterFunc(p.node.Context(), func() {
-		p.node.Inspect(g.failAll)
+	context.AfterFunc(p.Node.Context(), func() {
+		p.Node.Inspect(g.failAll)
 		g.hooks.finish()
-		p.finish()
+		p.Finish()
 	})
 	go g.hostGuests()
-	if err := p.join(ctx, g.enter); err != nil {
+	if err := p.Join(ctx, g.enter); err != nil {
 		g.Close()
 		return nil, err
 	}
@@ -232,13 +239,13 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 func (g *Gateway) enter(ctx context.Context) error {
 	err := g.watch(ctx) // first, since it may have to answer for the jury of its name's last holder
 	if err == nil {
-		err = g.process.claim(ctx, g.config.Index, roster.GatewayName)
+		err = g.process.Claim(ctx, g.config.Index, roster.GatewayName)
 	}
 	if err == nil {
 		err = g.followControls(ctx)
 	}
 	if err == nil {
-		g.process.node.Do(func(now clock.Time) { g.owner.Apply(nil, now) }) // its share depends on its name
+		g.process.Node.Do(func(now clock.Time) { g.owner.Apply(nil, now) }) // its share depends on its name
 		go g.keepSavingView()
 	}
 	return err
@@ -260,7 +267,7 @@ func (c GatewayConfig) validate() error {
 
 // watch follows the directory, and returns once the first view is in.
 func (g *Gateway) watch(ctx context.Context) error {
-	n := g.process.node
+	n := g.process.Node
 	viewed, setViewed := context.WithCancel(n.Context())
 	defer setViewed()
 	go n.Watch(n.Context(), "", func(changes []directory.Change, now clock.Time) {
@@ -269,19 +276,19 @@ func (g *Gateway) watch(ctx context.Context) error {
 		g.noteVersions(changes)
 		setViewed()
 	})
-	return g.process.await(ctx, viewed)
+	return g.process.Await(ctx, viewed)
 }
 
 // awaitStages gives the stages a moment to answer, since no request goes to one that has not.
 func (g *Gateway) awaitStages(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, steer.FirstAnswerTime)
 	defer cancel()
-	g.process.node.Until(ctx, func(clock.Time) bool { return g.owner.Settled() })
+	g.process.Node.Until(ctx, func(clock.Time) bool { return g.owner.Settled() })
 }
 
 // whyUnreachable puts the cause of a failed dial into words for operators.
 func (g *Gateway) whyUnreachable(address string) string {
-	err := g.process.node.DialError(address)
+	err := g.process.Node.DialError(address)
 	if mismatch, ok := errors.AsType[transport.MismatchError](err); ok {
 		return mismatch.Error()
 	}
@@ -327,7 +334,7 @@ func (m gatewayMachine) Deadline() clock.Time {
 }
 
 // Name returns the gateway's endpoint name, such as gateway/0.
-func (g *Gateway) Name() string { return g.process.node.Name() }
+func (g *Gateway) Name() string { return g.process.Node.Name() }
 
 // Spec returns the spec of the model that the gateway serves.
 func (g *Gateway) Spec() model.Spec { return g.spec }
@@ -338,14 +345,14 @@ func (g *Gateway) ModelVersion() string { return g.fingerprint }
 
 // Ready returns nil if a small request would be accepted now, and otherwise the refusal.
 func (g *Gateway) Ready() (err error) {
-	g.process.node.Inspect(func(now clock.Time) { err = g.refusal(now) })
+	g.process.Node.Inspect(func(now clock.Time) { err = g.refusal(now) })
 	return err
 }
 
 // MayBeSplit reports whether this gateway, or some other process, may be running without the directory.
 // The two may then be unable to reach each other, and both serve. A server should end a resumable
 // stream whose client it cannot reach, since its resume could not take the work over.
-func (g *Gateway) MayBeSplit() bool { return g.process.node.MayBeSplit() }
+func (g *Gateway) MayBeSplit() bool { return g.process.Node.MayBeSplit() }
 
 // NoteDeliveryWait tells the gateway how long tokens now wait for the server in front of it to send them,
 // not counting slow clients. While that stays long, the gateway takes on no more generations.
@@ -354,7 +361,7 @@ func (g *Gateway) NoteDeliveryWait(wait time.Duration) { g.deliveryWait.Store(in
 // LinkWait returns how long round trips on most of the gateway's busy links now wait in queues. The
 // server in front of it may be filling the network that they share.
 func (g *Gateway) LinkWait() (wait time.Duration) {
-	g.process.node.Inspect(func(clock.Time) { wait = g.owner.Queueing() })
+	g.process.Node.Inspect(func(clock.Time) { wait = g.owner.Queueing() })
 	return wait
 }
 
@@ -366,7 +373,7 @@ func (g *Gateway) refusal(now clock.Time) error {
 }
 
 // closing reports whether the gateway is draining or has stopped.
-func (g *Gateway) closing() bool { return g.draining || g.process.node.Context().Err() != nil }
+func (g *Gateway) closing() bool { return g.draining || g.process.Node.Context().Err() != nil }
 
 // Pulse is what a load balancer needs to know of a gateway.
 type Pulse struct {
@@ -383,7 +390,7 @@ type Pulse struct {
 // Pulse returns the gateway's present state. It needs the lock that every token needs, so it
 // does not return while the gateway is stuck. It waits in no line.
 func (g *Gateway) Pulse() (pulse Pulse) {
-	g.process.node.Glance(func(now clock.Time) {
+	g.process.Node.Glance(func(now clock.Time) {
 		refusal := g.refusal(now)
 		pulse = Pulse{Ready: refusal == nil, Serving: refusal == nil || errors.Is(refusal, ErrOverloaded), Draining: g.closing(), Live: g.owner.Live()}
 		pulse.Share = g.share()
@@ -392,7 +399,7 @@ func (g *Gateway) Pulse() (pulse Pulse) {
 }
 
 // Wait returns when the gateway has stopped. The error is nil if it was drained, closed or replaced.
-func (g *Gateway) Wait() error { return g.process.wait() }
+func (g *Gateway) Wait() error { return g.process.Wait() }
 
 // Close stops the gateway at once. Its generations fail with ErrStopped.
-func (g *Gateway) Close() { g.process.node.Stop(ErrStopped) }
+func (g *Gateway) Close() { g.process.Node.Stop(ErrStopped) }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/gateway/cursor"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -35,7 +36,7 @@ type departure struct {
 	// retryBy is until when it waits for a broken stream.
 	retryBy clock.Time
 	// finishing has the completions that have run here during the drain.
-	finishing map[completionID]bool
+	finishing map[cursor.ID]bool
 	// sentOn has where each resume stood that was refused for another gateway's sake, up to MaxGenerations.
 	sentOn map[place]bool
 	// arriving counts the calls of ExpectResume that are not over.
@@ -46,7 +47,7 @@ type departure struct {
 }
 
 type place struct {
-	id     completionID
+	id     cursor.ID
 	tokens int
 }
 
@@ -63,13 +64,13 @@ type openGateway struct {
 // streams may resume here only if all of those are draining or gone, or at their second try.
 func (g *Gateway) Drain() {
 	early, latest := false, clock.Now()+g.config.BalancerDelay
-	g.process.node.Inspect(func(now clock.Time) { early = g.successorsAreNew(now) })
+	g.process.Node.Inspect(func(now clock.Time) { early = g.successorsAreNew(now) })
 	if !early {
 		g.drain()
 		return
 	}
 	go func() {
-		if n := g.process.node; n.Until(n.Context(), func(now clock.Time) bool { return now >= latest || !g.successorsAreNew(now) }) {
+		if n := g.process.Node; n.Until(n.Context(), func(now clock.Time) bool { return now >= latest || !g.successorsAreNew(now) }) {
 			g.drain()
 		}
 	}()
@@ -83,7 +84,7 @@ func (g *Gateway) ExpectResume() (done func()) {
 }
 
 func (g *Gateway) drain() {
-	g.process.drain(g.beginDrain, func(now clock.Time) bool {
+	g.process.Drain(g.beginDrain, func(now clock.Time) bool {
 		g.handOff(now)
 		g.left = g.streams() == 0 && now >= max(g.stayUntil, g.retryBy) && g.arriving.Load() == 0
 		return g.left
@@ -91,7 +92,7 @@ func (g *Gateway) drain() {
 }
 
 func (g *Gateway) beginDrain(clock.Time) {
-	g.draining, g.stayUntil, g.finishing = true, g.retryBy, map[completionID]bool{}
+	g.draining, g.stayUntil, g.finishing = true, g.retryBy, map[cursor.ID]bool{}
 	g.sentOn = map[place]bool{}
 	g.owner.Relay.SetDraining(true)
 	for _, k := range g.sinks() {
@@ -101,12 +102,12 @@ func (g *Gateway) beginDrain(clock.Time) {
 
 // mayJoinDrain reports whether a draining gateway takes a request. If it took every resume while
 // another gateway accepts new streams, its drain might never end.
-func (k *sink) mayJoinDrain(brought receipt, now clock.Time) bool {
+func (k *sink) mayJoinDrain(brought cursor.Receipt, now clock.Time) bool {
 	g := k.gateway
-	return k.resumed && now < g.stayUntil || brought.signed && (g.finishing[k.story.id] || g.sentOn[k.place()] || !g.hasSuccessor())
+	return k.resumed && now < g.stayUntil || brought.Signed && (g.finishing[k.story.id] || g.sentOn[k.place()] || !g.hasSuccessor())
 }
 
-func (k *sink) place() place { return place{k.cursor.id, k.cursor.tokens} }
+func (k *sink) place() place { return place{k.cursor.ID, k.cursor.Tokens} }
 
 // sendOn notes a signed resume that the drain has refused. The gateway that looks open may have died
 // and kept its lease, so this one waits for the retry, and takes it if it has got no further.

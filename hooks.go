@@ -70,7 +70,7 @@ func (g *Gateway) BetweenHooks(read func()) {
 	h.running.Lock()
 	defer h.running.Unlock()
 	var events []func()
-	g.process.node.Inspect(func(clock.Time) {
+	g.process.Node.Inspect(func(clock.Time) {
 		h.tokens, h.spare = h.spare[:0], h.tokens
 		events, h.events, h.due = h.events, nil, false
 	})
@@ -108,7 +108,7 @@ func (h *hooks) finish() {
 		case <-time.After(hookPatience):
 		}
 		if h.made.Load() == made {
-			h.gateway.process.config.Logger.Warn("a hook is stuck, so the gateway ends without the calls behind it")
+			h.gateway.process.Config.Logger.Warn("a hook is stuck, so the gateway ends without the calls behind it")
 			return
 		}
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // Pause stops a gateway for a time, as SIGSTOP would.
-func Pause(g *Gateway, d time.Duration) { g.process.node.Inspect(func(clock.Time) { time.Sleep(d) }) }
+func Pause(g *Gateway, d time.Duration) { g.process.Node.Inspect(func(clock.Time) { time.Sleep(d) }) }
 
 // CursorWithNoBuild is [Stream.AppendCursor] as a027db7 had it.
 func CursorWithNoBuild(s *Stream, n int) string {
@@ -18,10 +18,18 @@ func CursorWithNoBuild(s *Stream, n int) string {
 }
 
 // AuditRecord returns the record that a stage writes.
-func (s *Stage) AuditRecord() *audit.File { return s.process.audit }
+func (s *Stage) AuditRecord() *audit.File { return s.process.Audit }
 
 // InCellsOf returns the settings of a gateway whose cells have only so many replicas, and as few as one gateway.
 func InCellsOf(replicas int, config GatewayConfig) GatewayConfig {
 	config.cellSize = cells.Size{Stages: 1, Peers: replicas, Gateways: 1}
 	return config
+}
+
+// PointCursorAt forges a cursor for one request that names the generation of another.
+func PointCursorAt(g *Gateway, request, other Request) string {
+	place, _, _ := g.startingCursor(&request)
+	theirPlace, theirs, _ := g.startingCursor(&other)
+	place.ID = theirPlace.ID
+	return string(place.Encode(nil, theirs))
 }

@@ -18,7 +18,7 @@ const notifyPatience = time.Millisecond
 // function at a time, so one that blocks delays the others, though no generation.
 func (s *Stream) Notify(f func()) {
 	n := &s.gateway.notifier
-	s.gateway.process.node.Inspect(func(clock.Time) {
+	s.gateway.process.Node.Inspect(func(clock.Time) {
 		s.notifyBy(func() { n.due = append(n.due, f) })
 		n.run()
 	})
@@ -28,7 +28,7 @@ func (s *Stream) Notify(f func()) {
 // goroutines can serve many streams. It is not sent again before the next Take. The gateway never
 // waits: if line is full, [Stream.Ready] gets the news instead.
 func Announce[T any](s *Stream, line chan<- T, value T) {
-	s.gateway.process.node.Inspect(func(clock.Time) {
+	s.gateway.process.Node.Inspect(func(clock.Time) {
 		s.notifyBy(func() {
 			select {
 			case line <- value:

@@ -2,6 +2,8 @@ package baton
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"reflect"
 	"time"
 
@@ -19,7 +21,7 @@ const (
 // publishOpinions keeps the stages that the gateway cannot use in its directory record, until it
 // stops. `baton status` reads them there, so it needs to reach no node.
 func (g *Gateway) publishOpinions() {
-	running := g.process.node.Context()
+	running := g.process.Node.Context()
 	var settler opinion.Settler
 	var published *roster.Opinions
 	var own, publishedOwn roster.Info
@@ -33,7 +35,7 @@ func (g *Gateway) publishOpinions() {
 		opinions, settled := settler.Look(views)
 		g.verdicts.Store(settler.Verdicts(views))
 		packed := roster.PackOpinions(opinions, g.spec.Stages)
-		g.process.node.Inspect(func(clock.Time) { own.Cell, own.Deal = g.owner.Cell(), g.owner.Deal() })
+		g.process.Node.Inspect(func(clock.Time) { own.Cell, own.Deal = g.owner.Cell(), g.owner.Deal() })
 		if !settled || own == publishedOwn && reflect.DeepEqual(packed, published) {
 			continue
 		}
@@ -48,9 +50,28 @@ func (g *Gateway) publishOpinions() {
 func (g *Gateway) publish(ctx context.Context, change func(*roster.Info)) error {
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	return g.process.node.Amend(ctx, func(meta []byte) []byte {
+	return g.process.Node.Amend(ctx, func(meta []byte) []byte {
 		info, _ := roster.Decode(directory.Record{Meta: meta})
 		change(&info)
 		return info.Encode()
 	})
+}
+
+// objectionTo returns why the gateway would give a stage no work, or nothing. An error means that it has no say.
+func (g *Gateway) objectionTo(stage string) ([]byte, error) {
+	var draining, upgrading bool
+	g.process.Node.InspectBatched(func(clock.Time) { draining, upgrading = g.closing(), len(g.others.stages) > 0 })
+	if draining {
+		return nil, ErrDraining
+	}
+	verdicts := g.verdicts.Load()
+	objection, tried := verdicts.Objection(stage)
+	if !tried {
+		return nil, errors.New("it is still trying the stage")
+	}
+	// Otherwise one stage's rollout could end the old version before the new one can serve.
+	if missing, lacks := verdicts.MissingStage(g.spec.Stages); objection == "" && lacks && upgrading {
+		objection = fmt.Sprintf("another version of the model runs, and this one has no usable stage %d", missing)
+	}
+	return []byte(objection), nil
 }

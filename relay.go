@@ -44,7 +44,7 @@ func (o OtherGateway) RoundTrip(r *http.Request) (*http.Response, error) {
 		r = r.Clone(asked)
 		r.URL.Scheme = "http"
 		carrier.DialContext = func(context.Context, string, string) (net.Conn, error) {
-			return node.Tunnel(asked, o.from.process.config.Transport, o.address, o.instance)
+			return node.Tunnel(asked, o.from.process.Config.Transport, o.address, o.instance)
 		}
 	}
 	return carrier.RoundTrip(r)
@@ -52,7 +52,7 @@ func (o OtherGateway) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // AcceptRelays lets other gateways reach this one's HTTP server over the cluster's transport.
 // dial connects to that server from within the process.
-func (g *Gateway) AcceptRelays(dial func() (net.Conn, error)) { g.process.node.AcceptTunnels(dial) }
+func (g *Gateway) AcceptRelays(dial func() (net.Conn, error)) { g.process.Node.AcceptTunnels(dial) }
 
 // wayTo reports false if no way to a gateway is private enough.
 func (g *Gateway) wayTo(other foreigner) (OtherGateway, bool) {
@@ -71,7 +71,7 @@ func (g *Gateway) wayTo(other foreigner) (OtherGateway, bool) {
 
 // isPrivate reports whether a request would be as private on its way to a URL as on the links.
 func (g *Gateway) isPrivate(address string) bool {
-	if links, ok := g.process.config.Transport.(transport.Cleartext); ok && links.Cleartext() {
+	if links, ok := g.process.Config.Transport.(transport.Cleartext); ok && links.Cleartext() {
 		return true
 	}
 	to, err := url.Parse(address)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"fernhollow.example/baton/internal/gateway/cursor"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/steer"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -123,18 +124,18 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 	}
 	s := newStream(g, &request, place, brought)
 	if request.Ended || len(request.Seen) == request.MaxTokens {
-		g.process.node.InspectBatched(func(clock.Time) { err = g.owner.Vouch(brought.where, len(request.Seen)) })
+		g.process.Node.InspectBatched(func(clock.Time) { err = g.owner.Vouch(brought.Where, len(request.Seen)) })
 		s.finish(err, false)
 		return s, nil
 	}
 	order := owner.Request{
 		NoteBytes: noteBytes(request.Sampling),
 		Prompt:    request.Prompt, Seen: request.Seen, MaxTokens: request.MaxTokens, Sampling: request.Sampling,
-		IgnoreEndOfText: request.IgnoreEndOfText, Tag: place.completionTag(), Resumable: request.Resumable, Earlier: brought.where,
+		IgnoreEndOfText: request.IgnoreEndOfText, Tag: place.CompletionTag(), Resumable: request.Resumable, Earlier: brought.Where,
 		Client: request.tenant(), Weight: cmp.Or(request.Weight, 1), Contested: request.Contested, Tier: wire.Tier(s.tier),
 	}
 	if order.Sampling.Seed == 0 {
-		order.Sampling.Seed = place.id.seed()
+		order.Sampling.Seed = place.ID.Seed()
 	}
 	owner.NameRequest(&order, g.spec, request.Sampling.Seed != 0)
 	order.Client = request.Client // The names have the salt now, and a new salt must not earn a new share.
@@ -146,12 +147,12 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 
 // offer starts a generation or refuses it. If all that it lacks may be the first answer of a stage
 // that has just joined, or a measurement that is under way, it waits for that.
-func (k *sink) offer(ctx context.Context, order *owner.Request, brought receipt) error {
+func (k *sink) offer(ctx context.Context, order *owner.Request, brought cursor.Receipt) error {
 	g, err := k.gateway, ErrDraining
 	try := func(now clock.Time) {
 		err = ErrDraining
 		if g.left || g.draining && !k.mayJoinDrain(brought, now) {
-			if brought.signed {
+			if brought.Signed {
 				k.sendOn(now)
 			}
 			return
@@ -160,7 +161,7 @@ func (k *sink) offer(ctx context.Context, order *owner.Request, brought receipt)
 			err = errHeldByOtherVersion
 			return
 		}
-		order.Resumed = g.resumes.privileged(&k.cursor, brought, now)
+		order.Resumed = g.resumes.Privileged(&k.cursor, brought, now)
 		err = k.start(ctx, order, now)
 	}
 	settled := func(now clock.Time) bool {
@@ -172,15 +173,15 @@ func (k *sink) offer(ctx context.Context, order *owner.Request, brought receipt)
 	}
 	early := false
 	order.Patient = true
-	g.process.node.DoBatched(func(now clock.Time) { early = !settled(now) })
+	g.process.Node.DoBatched(func(now clock.Time) { early = !settled(now) })
 	if !early {
 		return err
 	}
 	waiting, cancel := context.WithTimeout(ctx, newcomerTime)
 	defer cancel()
-	if !g.process.node.Until(waiting, settled) {
+	if !g.process.Node.Until(waiting, settled) {
 		order.Patient, err = false, ErrDraining
-		g.process.node.Do(try)
+		g.process.Node.Do(try)
 	}
 	return err
 }
@@ -221,7 +222,7 @@ func (k *sink) noteAnswer(ctx context.Context, order *owner.Request, refusal err
 		g.finishing[k.story.id] = true
 	}
 	if order.Resumed {
-		g.resumes.add(&k.cursor)
+		g.resumes.Add(&k.cursor)
 	}
 }
 
@@ -235,7 +236,7 @@ func (g *Gateway) Continues(request Request) (privileged bool) {
 	if err != nil {
 		return false
 	}
-	g.process.node.InspectBatched(func(now clock.Time) { privileged = g.resumes.privileged(&place, brought, now) })
+	g.process.Node.InspectBatched(func(now clock.Time) { privileged = g.resumes.Privileged(&place, brought, now) })
 	return privileged
 }
 

@@ -15,17 +15,14 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/operate/control"
+	"fernhollow.example/baton/internal/process"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // This file keeps a gateway's view of the directory in its folder, so that the next one there can start in an outage.
 
-const (
-	saveEvery = 2 * time.Second
-	// recallAfter outlasts an election in the directory.
-	recallAfter = 2 * time.Second
-)
+const saveEvery = 2 * time.Second
 
 type savedView struct {
 	Records  []directory.Record `json:"records"`
@@ -34,7 +31,7 @@ type savedView struct {
 
 // viewFile returns "" if there is none. Gateways of several clusters may share a folder.
 func (g *Gateway) viewFile() string {
-	clerk, ok := g.process.config.Directory.(directory.Clerk)
+	clerk, ok := g.process.Config.Directory.(directory.Clerk)
 	if !ok || g.config.Folder == "" {
 		return ""
 	}
@@ -42,15 +39,15 @@ func (g *Gateway) viewFile() string {
 }
 
 func (g *Gateway) keepSavingView() {
-	n, path := g.process.node, g.viewFile()
+	n, path := g.process.Node, g.viewFile()
 	var saved []byte
 	for ticks := time.Tick(saveEvery); path != ""; {
 		view := savedView{Records: n.Listed()}
 		n.Inspect(func(clock.Time) { view.Controls = g.controls })
 		if text, _ := json.Marshal(view); !bytes.Equal(text, saved) { // plain fields cannot fail
-			draft := fmt.Sprintf("%s.%x", path, g.process.info.Series)
+			draft := fmt.Sprintf("%s.%x", path, g.process.Info.Series)
 			if err := replaceFile(path, draft, text); err != nil {
-				g.process.config.Logger.Warn("cannot save the view that a restart needs if the directory is away", "error", err)
+				g.process.Config.Logger.Warn("cannot save the view that a restart needs if the directory is away", "error", err)
 			}
 			saved = text
 		}
@@ -76,17 +73,17 @@ func replaceFile(path, draft string, text []byte) error {
 
 // hostGuests does all that the gateway does for want of a directory, until it stops.
 func (g *Gateway) hostGuests() {
-	n := g.process.node
-	if clerk, ok := g.process.config.Directory.(directory.Clerk); ok {
-		defer time.AfterFunc(recallAfter, func() { g.recall(clerk.LeaseLength()) }).Stop()
+	n := g.process.Node
+	if clerk, ok := g.process.Config.Directory.(directory.Clerk); ok {
+		defer time.AfterFunc(process.Patience, func() { g.recall(clerk.LeaseLength()) }).Stop()
 		n.InviteGuests(g.owner.Vacancies, func() { g.visit(n.Name(), n.Incarnation(), clerk.LeaseLength()) })
 	}
 }
 
 func (g *Gateway) visit(name string, incarnation uint64, lease time.Duration) {
 	// It fails if the directory has answered after all, or there are streams left.
-	if _, err := g.process.node.Visit(name, g.process.info.Encode(), jury.Invitation{Incarnation: incarnation, Lease: lease}); err == nil {
-		g.process.setVisiting()
+	if _, err := g.process.Node.Visit(name, g.process.Info.Encode(), jury.Invitation{Incarnation: incarnation, Lease: lease}); err == nil {
+		g.process.SetVisiting()
 	}
 }
 
@@ -100,16 +97,16 @@ func (g *Gateway) recall(lease time.Duration) {
 	}
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
-			p.config.Logger.Warn("cannot read the saved view, so the gateway needs the directory to start", "error", err)
+			p.Config.Logger.Warn("cannot read the saved view, so the gateway needs the directory to start", "error", err)
 		}
 		return
 	}
 	name := g.predecessor(view.Records)
 	records := slices.DeleteFunc(view.Records, func(r directory.Record) bool { return r.Name == name })
-	if len(records) == 0 || !p.node.Recall(records) {
+	if len(records) == 0 || !p.Node.Recall(records) {
 		return
 	}
-	p.node.Do(func(now clock.Time) { g.obey(view.Controls, now) })
+	p.Node.Do(func(now clock.Time) { g.obey(view.Controls, now) })
 	g.visit(name, records[0].Epoch.Incarnation, lease)
 }
 
@@ -118,11 +115,11 @@ func (g *Gateway) predecessor(records []directory.Record) string {
 	if g.config.Index != AnyFree {
 		return roster.GatewayName(g.config.Index)
 	}
-	own := g.process.info
+	own := g.process.Info
 	for _, record := range records {
 		if info, _ := roster.Decode(record); info.Role == roster.Gateway && info.Host == own.Host && info.URL == own.URL {
 			return record.Name
 		}
 	}
-	return roster.GatewayName(firstStray)
+	return roster.GatewayName(process.FirstStray)
 }

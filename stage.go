@@ -9,10 +9,13 @@ import (
 	"time"
 
 	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/process"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/stage/holder"
+	"fernhollow.example/baton/internal/stage/readiness"
 	"fernhollow.example/baton/internal/stage/schedule"
 	"fernhollow.example/baton/internal/stage/scratch"
+	"fernhollow.example/baton/internal/stage/worker"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/sys/cputime"
 	"fernhollow.example/baton/internal/sys/quickexit"
@@ -72,10 +75,10 @@ type StageStats struct {
 
 // Stage is a running stage. It is safe for concurrent use.
 type Stage struct {
-	process   process
-	holder    *worker
+	process   process.Process
+	holder    *worker.Worker
 	store     *scratch.File // may be nil
-	readiness readiness
+	readiness readiness.Probe
 	// modelErr is set before process.done is closed.
 	modelErr error
 }
@@ -103,35 +106,35 @@ func RunStage(ctx context.Context, config StageConfig) error {
 func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	s := &Stage{}
 	p := &s.process
-	spec, err := p.prepare(config.Node, config.Model, roster.Info{Role: roster.Stage, Replica: config.Replica, Stage: config.Stage})
+	spec, err := config.prepare(p, config.Model, roster.Info{Role: roster.Stage, Replica: config.Replica, Stage: config.Stage})
 	if err != nil {
 		return nil, err
 	}
 	prepared, err := s.load(ctx, config, spec)
 	if err != nil {
-		p.finish()
+		p.Finish()
 		return nil, err
 	}
 	sharesMemory := config.Memory == DefaultMemory
 	config = config.withDefaults(spec)
 	settings := holder.Config{
 		Spec: spec, Stage: config.Stage, Memory: config.Memory, KeepTurns: config.KeepTurns, Cores: runtime.NumCPU(),
-		CPUTimes: cputime.Read, IdleTime: cputime.Idle, Window: holder.DefaultWindow, Audit: p.recorder(), Logger: p.config.Logger,
-		WarmUpPace: prepared.pace, WarmUpCall: prepared.call, Sample: prepared.sample,
+		CPUTimes: cputime.Read, IdleTime: cputime.Idle, Window: holder.DefaultWindow, Audit: p.Recorder(), Logger: p.Config.Logger,
+		WarmUpPace: prepared.Pace, WarmUpCall: prepared.Call, Sample: prepared.Sample,
 	}
-	if limited, ok := prepared.engine.(model.Limited); ok {
+	if limited, ok := prepared.Engine.(model.Limited); ok {
 		settings.Limits = limited.Limits()
 	}
 	if err := s.openStore(config.Store); err != nil {
-		p.finish()
+		p.Finish()
 		return nil, err
 	} else if s.store != nil {
 		settings.Disk = s.store
 	}
-	s.holder = &worker{wake: make(chan struct{}, 1), Holder: holder.New(settings, schedule.New)}
-	info := p.info
-	p.startDrain = s.Drain
-	err = p.listen(s.holder, func(question node.Question) ([]byte, error) {
+	s.holder = worker.New(holder.New(settings, schedule.New))
+	info := p.Info
+	p.StartDrain = s.Drain
+	err = p.Listen(s.holder, func(question node.Question) ([]byte, error) {
 		if question.Topic == node.TopicInvitation {
 			return s.acceptInvitation(config, info, question.Argument)
 		}
@@ -146,42 +149,42 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 		return nil, err
 	}
 	if s.store != nil {
-		s.store.Run(p.node.Context(), p.node.Do)
+		s.store.Run(p.Node.Context(), p.Node.Do)
 	}
 	if sharesMemory {
-		tuning.ShareCgroup(p.node.Context(), s.SetMemory)
+		tuning.ShareCgroup(p.Node.Context(), s.SetMemory)
 	}
-	go s.run(prepared.engine)
+	go s.run(prepared.Engine)
 
 	name := func(replica int) string {
-		p.info.Replica = replica
+		p.Info.Replica = replica
 		return roster.StageName(spec.Name, replica, config.Stage)
 	}
 	if config.Replace {
-		err = p.replace(ctx, config.Replica, name)
+		err = p.Replace(ctx, config.Replica, name)
 	} else {
-		err = p.join(ctx, func(ctx context.Context) error { return p.claim(ctx, config.Replica, name) })
+		err = p.Join(ctx, func(ctx context.Context) error { return p.Claim(ctx, config.Replica, name) })
 	}
 	if err != nil {
-		s.Drain() // under a temporary name it may have work already
-		<-p.done
+		s.Drain()    // under a temporary name it may have work already
+		_ = p.Wait() // err says more
 		return nil, err
 	}
 	return s, nil
 }
 
 // load returns an engine that is ready for requests, and may share state with the stage's peers.
-func (s *Stage) load(ctx context.Context, config StageConfig, spec model.Spec) (preparedEngine, error) {
+func (s *Stage) load(ctx context.Context, config StageConfig, spec model.Spec) (worker.Prepared, error) {
 	p := &s.process
 	if err := config.validate(spec); err != nil {
-		return preparedEngine{}, err
+		return worker.Prepared{}, err
 	}
-	prepared, err := p.awaitEngine(ctx, config, spec)
+	prepared, err := worker.Load(ctx, worker.Order{Model: config.Model, Spec: spec, Stage: config.Stage, WarmUp: config.WarmUp, Logger: p.Config.Logger})
 	if err != nil {
-		return preparedEngine{}, err
+		return worker.Prepared{}, err
 	}
-	p.info.Sample = prepared.sample.String()
-	return prepared, p.guardWeights(ctx, spec)
+	p.Info.Sample = prepared.Sample.String()
+	return prepared, p.GuardWeights(ctx, spec)
 }
 
 func (s *Stage) openStore(dir string) (err error) {
@@ -192,11 +195,11 @@ func (s *Stage) openStore(dir string) (err error) {
 	switch {
 	case err == nil:
 	case errors.Is(err, scratch.ErrInMemory):
-		s.process.config.Logger.Info("standby copies and finished turns count as memory", "reason", err)
+		s.process.Config.Logger.Info("standby copies and finished turns count as memory", "reason", err)
 	case dir != "":
 		return fmt.Errorf("store: %w", err)
 	default:
-		s.process.config.Logger.Warn("standby copies and finished turns stay in memory", "error", err)
+		s.process.Config.Logger.Warn("standby copies and finished turns stay in memory", "error", err)
 	}
 	return nil
 }
@@ -211,19 +214,19 @@ func (s *Stage) closeStore() {
 // for the model, which may be stuck in a call for ever.
 func (s *Stage) run(engine model.Engine) {
 	p := &s.process
-	defer p.finish()
+	defer p.Finish()
 	defer s.closeStore()
 	if watched, ok := engine.(model.Watched); ok {
 		life := watched.Lifetime()
-		defer context.AfterFunc(life, func() { stopSoon(p.node.Stop, context.Cause(life)) })()
+		defer context.AfterFunc(life, func() { worker.StopSoon(p.Node.Stop, context.Cause(life)) })()
 	}
 	idle := make(chan struct{})
 	go func() {
-		s.holder.compute(p.node, engine)
+		s.holder.Compute(p.Node, engine)
 		close(idle)
 	}()
-	<-p.node.Context().Done()
-	if p.failure() != nil {
+	<-p.Node.Context().Done()
+	if p.Failure() != nil {
 		return
 	}
 	select {
@@ -257,18 +260,18 @@ func (c StageConfig) validate(spec model.Spec) error {
 }
 
 // Name returns the stage's endpoint name, such as fake/r0/s2.
-func (s *Stage) Name() string { return s.process.node.Name() }
+func (s *Stage) Name() string { return s.process.Node.Name() }
 
 // Drain starts handing the stage's generations to its peers, or finishing them if it has none.
 // The stage then stops.
 func (s *Stage) Drain() {
-	s.process.drain(s.holder.Drain, s.holder.Drained, s.holder.Halt)
+	s.process.Drain(s.holder.Drain, s.holder.Drained, s.holder.Halt)
 }
 
 // Wait returns when the stage has stopped. If it was drained, closed or replaced, the error is nil
 // and the model is idle. After an error, the model may still be in a call.
 func (s *Stage) Wait() error {
-	if err := s.process.wait(); err != nil {
+	if err := s.process.Wait(); err != nil {
 		return err
 	}
 	return s.modelErr
@@ -277,7 +280,7 @@ func (s *Stage) Wait() error {
 // Alive returns nil until the stage has stopped. Trouble elsewhere, such as an outage of the
 // directory, does not fail it, so it suits a liveness probe.
 func (s *Stage) Alive() error {
-	if !s.process.node.Do(func(clock.Time) {}) {
+	if !s.process.Node.Do(func(clock.Time) {}) {
 		return errors.New("the stage has stopped")
 	}
 	return nil
@@ -289,21 +292,21 @@ func (s *Stage) Ready() error {
 	if err := s.Alive(); err != nil {
 		return err
 	}
-	if s.process.draining.Load() {
+	if s.process.Draining.Load() {
 		return errors.New("the stage is draining")
 	}
-	if s.process.node.Stats().LeaseLeft <= 0 {
+	if s.process.Node.Stats().LeaseLeft <= 0 {
 		return errors.New("the stage has no lease from the directory")
 	}
 	if err := s.miscomputes(); err != nil {
 		return err
 	}
-	return s.readiness.check(&s.process)
+	return s.readiness.Check(&s.process)
 }
 
 // Memory returns the most bytes of state and logs that the stage holds.
 func (s *Stage) Memory() (bytes int64) {
-	s.process.node.Inspect(func(clock.Time) { bytes = s.holder.Memory() })
+	s.process.Node.Inspect(func(clock.Time) { bytes = s.holder.Memory() })
 	return bytes
 }
 
@@ -311,16 +314,22 @@ func (s *Stage) Memory() (bytes int64) {
 // keep their state. A limit that is not above zero is ignored.
 func (s *Stage) SetMemory(bytes int64) {
 	if bytes > 0 {
-		s.process.node.Do(func(clock.Time) { s.holder.SetMemory(bytes) })
+		s.process.Node.Do(func(clock.Time) { s.holder.SetMemory(bytes) })
 	}
 }
 
 // Close stops the stage at once, as a crash would.
-func (s *Stage) Close() { s.process.node.Stop(ErrStopped) }
+func (s *Stage) Close() { s.process.Node.Stop(ErrStopped) }
 
 // Stats returns the present figures.
 func (s *Stage) Stats() StageStats {
-	stats := StageStats{Node: s.process.node.Stats()}
-	s.process.node.Inspect(func(clock.Time) { stats.HolderStats = HolderStats(s.holder.Stats()) })
+	stats := StageStats{Node: s.process.Node.Stats()}
+	s.process.Node.Inspect(func(clock.Time) { stats.HolderStats = HolderStats(s.holder.Stats()) })
 	return stats
+}
+
+// miscomputes returns an error if gateways have found that the stage's engine computes wrongly.
+func (s *Stage) miscomputes() (err error) {
+	s.process.Node.Inspect(func(clock.Time) { err = s.holder.Miscomputes() })
+	return err
 }

@@ -11,8 +11,10 @@ import (
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/prefetch"
+	"fernhollow.example/baton/internal/gateway/cursor"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // Stream is the output of one generation. The generation never waits for its reader: tokens are
@@ -43,7 +45,7 @@ type Stream struct {
 
 	// The reader's.
 	seen   int // output tokens from before a resume
-	cursor cursor
+	cursor cursor.Place
 
 	// Guarded by the node's lock.
 	generation *owner.Generation
@@ -57,27 +59,27 @@ type Stream struct {
 	recovery   Recovery
 }
 
-func newStream(g *Gateway, request *Request, place cursor, brought receipt) *Stream {
+func newStream(g *Gateway, request *Request, place cursor.Place, brought cursor.Receipt) *Stream {
 	return &Stream{
-		gateway: g, ready: make(chan struct{}, 1), seen: place.tokens, cursor: place, cached: brought.cached, resumed: request.Cursor != "",
-		where:      owner.Whereabouts{Build: brought.where.Build, Makers: brought.where.AllMakers()}, // for a cursor from before it has a route
+		gateway: g, ready: make(chan struct{}, 1), seen: place.Tokens, cursor: place, cached: brought.Cached, resumed: request.Cursor != "",
+		where:      owner.Whereabouts{Build: brought.Where.Build, Makers: brought.Where.AllMakers()}, // for a cursor from before it has a route
 		resumable:  request.Resumable,
 		tier:       tierOf(request, brought),
 		mayHandOff: request.Resumable && !request.Stays,
 		hasCursor:  request.KeepsStartCursor || request.Cursor != "",
 		tokens:     make([]Token, 0, min(request.MaxTokens, 256)),
 		story: story{
-			id: place.id, requestID: request.RequestID, clientName: request.ClientName, caller: request.Caller,
+			id: place.ID, requestID: request.RequestID, clientName: request.ClientName, caller: request.Caller,
 			promptTokens: len(request.Prompt), seenTokens: len(request.Seen),
 		},
 	}
 }
 
 // ID returns the completion's id, which is the same after a resume.
-func (s *Stream) ID() string { return s.cursor.id.String() }
+func (s *Stream) ID() string { return s.cursor.ID.String() }
 
 // Created returns when the completion was first accepted, to the second.
-func (s *Stream) Created() time.Time { return s.cursor.id.created() }
+func (s *Stream) Created() time.Time { return s.cursor.ID.Created() }
 
 // Tokens yields each token as soon as it exists, and then the error if the generation fails.
 // Leaving the loop early cancels the generation.
@@ -158,8 +160,8 @@ func (s *Stream) CachedTokens() int {
 func (s *Stream) AppendCursor(dst []byte, n int) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.cursor.advance(s.tokens[s.cursor.tokens-s.seen : n-s.seen])
-	return s.cursor.encode(dst, receipt{where: s.where, cached: s.cached, tier: s.tier, issued: time.Now()})
+	s.cursor.Advance(s.tokens[s.cursor.Tokens-s.seen : n-s.seen])
+	return s.cursor.Encode(dst, cursor.Receipt{Where: s.where, Cached: s.cached, Tier: wire.Tier(s.tier), Issued: time.Now()})
 }
 
 // Route returns the names of the holders that run the generation, by stage.
@@ -185,7 +187,7 @@ func (s *Stream) end(err error) {
 	ended := s.err != nil
 	s.mu.Unlock()
 	if !ended {
-		s.gateway.process.node.DoBatched(func(now clock.Time) { (*sink)(s).cancel(err, now) })
+		s.gateway.process.Node.DoBatched(func(now clock.Time) { (*sink)(s).cancel(err, now) })
 	}
 }
 

@@ -2,8 +2,8 @@ package baton
 
 import (
 	"cmp"
-	"time"
 
+	"fernhollow.example/baton/internal/gateway/cursor"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -32,26 +32,9 @@ func (t Tier) Valid() bool { return Batch <= t && t <= Priority }
 func (s *Stream) Tier() Tier { return s.tier }
 
 // tierOf lets no resume raise its cursor's tier, since load would not refuse it.
-func tierOf(r *Request, brought receipt) Tier {
+func tierOf(r *Request, brought cursor.Receipt) Tier {
 	if r.Cursor == "" {
 		return r.Tier
 	}
-	return min(r.Tier, brought.tier)
-}
-
-// A cursor has its tier in the bits of its count of cached tokens from tierShift up. Older cursors have zeroes there.
-const tierShift = 30
-
-func (r receipt) packCached() uint32 { return uint32(r.cached) | uint32(r.tier)<<tierShift }
-
-func unpackCached(word uint32) (cached int, tier Tier) {
-	return int(word % (1 << tierShift)), max(Tier(int32(word)>>tierShift), Batch)
-}
-
-// window is resumeWindow for a cursor's tier. A stream gets no newer cursor while it waits.
-func (r receipt) window() time.Duration {
-	if r.tier == Batch {
-		return resumeWindow + wire.BatchPatience
-	}
-	return resumeWindow
+	return min(r.Tier, Tier(brought.Tier))
 }

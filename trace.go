@@ -12,10 +12,12 @@ import (
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/gateway/cursor"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/http/requestid"
 	"fernhollow.example/baton/internal/operate/control"
 	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/stage/readiness"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -89,7 +91,7 @@ type Move struct {
 
 // story is what a stream remembers for its trace.
 type story struct {
-	id                       completionID
+	id                       cursor.ID
 	requestID, clientName    string
 	gateway                  string // its name at acceptance, which a pause may cost it
 	began                    time.Time
@@ -123,7 +125,7 @@ func (k *sink) trace() Trace {
 		Tokens: k.seen + len(k.tokens), Outcome: "running", Moves: slices.Clone(k.story.moves),
 		RequestID: k.story.requestID, Client: k.story.clientName, Caller: k.story.caller, CachedTokens: k.cached,
 		Preemptions: slices.Clone(k.story.preemptions),
-		Model:       k.gateway.spec.Name, ModelVersion: k.gateway.fingerprint, Resumes: int(k.cursor.resumes), SeenTokens: k.story.seenTokens,
+		Model:       k.gateway.spec.Name, ModelVersion: k.gateway.fingerprint, Resumes: int(k.cursor.Resumes), SeenTokens: k.story.seenTokens,
 	}
 	for _, holder := range k.story.route {
 		t.Route = append(t.Route, placementOf(holder))
@@ -163,7 +165,7 @@ func (g *Gateway) Trace(id string) (trace Trace, found bool) {
 }
 
 func (g *Gateway) runningTraces(id string) (traces []Trace) {
-	g.process.node.Inspect(func(now clock.Time) {
+	g.process.Node.Inspect(func(now clock.Time) {
 		for _, k := range g.sinks() {
 			if k.story.isCalled(id) && len(traces) < maxFound {
 				traces = append(traces, k.traceWithWaits(now))
@@ -187,7 +189,7 @@ func (g *Gateway) answer(question node.Question) ([]byte, error) {
 		return nil, nil
 	case topicLookup:
 		return g.lookUp(question.Argument)
-	case topicUsable:
+	case readiness.Topic:
 		return g.objectionTo(question.Argument)
 	case control.TopicWork:
 		return g.workAt(question.Argument)

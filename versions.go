@@ -1,9 +1,6 @@
 package baton
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/base64"
 	"fmt"
 	"iter"
 	"maps"
@@ -13,6 +10,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/gateway/cursor"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
@@ -32,7 +30,7 @@ const clusterPassProtocol = 4
 // otherVersions has their processes.
 type otherVersions struct {
 	gateways, stages map[string]foreigner // by name
-	// left has the stages that have left in the last resumeWindow, oldest first. A cursor may name no others.
+	// left has the stages that have left in the last cursor.Window, oldest first. A cursor may name no others.
 	left       []foreigner
 	anyGateway atomic.Bool // so that a crowd of resumes need not wait for the lock twice
 }
@@ -66,7 +64,7 @@ func (g *Gateway) noteVersions(changes []directory.Change) {
 }
 
 func (o *otherVersions) remove(name string, now clock.Time) {
-	for len(o.left) > 0 && now-o.left[0].leftAt > resumeWindow {
+	for len(o.left) > 0 && now-o.left[0].leftAt > cursor.Window {
 		o.left = o.left[1:]
 	}
 	if stage, listed := o.stages[name]; listed {
@@ -92,12 +90,12 @@ func (o *otherVersions) versionOf(holders []uint32) version {
 var errHeldByOtherVersion = fmt.Errorf("%w for this resume: another version has its results, and none of its gateways has taken it", ErrNoLiveStage)
 
 // holdsResults reports whether a stage of another version may still have steps that a resume here would run again.
-func (o *otherVersions) holdsResults(brought receipt) bool {
-	if time.Since(brought.issued) > resumeWindow {
+func (o *otherVersions) holdsResults(brought cursor.Receipt) bool {
+	if time.Since(brought.Issued) > cursor.Window {
 		return false
 	}
 	for _, stage := range o.stages {
-		if slices.Contains(brought.where.Holders, uint32(stage.instance)) {
+		if slices.Contains(brought.Where.Holders, uint32(stage.instance)) {
 			return true
 		}
 	}
@@ -107,7 +105,7 @@ func (o *otherVersions) holdsResults(brought receipt) bool {
 // mayStrandResumes reports whether a load balancer may give a resume to a gateway that can neither take it nor pass it on.
 func (g *Gateway) mayStrandResumes() bool {
 	for _, other := range g.others.gateways {
-		reachable := g.process.node.AcceptsTunnels() || g.isPrivate(g.config.URL)
+		reachable := g.process.Node.AcceptsTunnels() || g.isPrivate(g.config.URL)
 		if !other.draining && (other.protocol < tunnelProtocol || !reachable) {
 			return true
 		}
@@ -119,23 +117,23 @@ func (g *Gateway) mayStrandResumes() bool {
 // Here its resume would be refused, or would run steps again. A server should pass it on, since a client
 // behind a load balancer cannot choose its gateway. One that cannot be reached as privately as the links is left out.
 func (g *Gateway) GatewaysFor(cursor, client string) (gateways []OtherGateway) {
-	raw, err := base64.RawURLEncoding.DecodeString(cursor)
-	if err != nil || !isWellFormed(raw) || !g.others.anyGateway.Load() {
+	origin, ok := g.cursors.OriginOf(cursor, client)
+	if !ok || !g.others.anyGateway.Load() {
 		return nil
 	}
 	var others []foreigner
 	var holding version
-	g.process.node.InspectBatched(func(clock.Time) {
-		others, holding = slices.Collect(maps.Values(g.others.gateways)), g.others.versionOf(whereaboutsIn(raw, g.spec.Stages).Holders)
+	g.process.Node.InspectBatched(func(clock.Time) {
+		others, holding = slices.Collect(maps.Values(g.others.gateways)), g.others.versionOf(origin.Holders)
 	})
 	mayHaveIssued := func(v version) bool {
 		switch {
 		case holding != version{}:
 			return v == holding
-		case [4]byte(raw[13:]) != g.modelInCursors():
+		case origin.OtherModel:
 			return v.model != g.fingerprint
 		}
-		return v.protocol < clusterPassProtocol && hasOlderPass(hmac.New(sha256.New, g.config.CursorSecret), raw, client)
+		return v.protocol < clusterPassProtocol && origin.OlderPass
 	}
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	for _, draining := range []bool{false, true} {

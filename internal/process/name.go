@@ -1,4 +1,4 @@
-package baton
+package process
 
 import (
 	"context"
@@ -11,9 +11,9 @@ import (
 	"fernhollow.example/baton/internal/roster"
 )
 
-// firstStray is the number from which a draining process looks for a name to finish its work under.
+// FirstStray is the number from which a draining process looks for a name to finish its work under.
 // A low one may be that of a peer that is only paused, which would then stop, and so both would leave.
-const firstStray = 1_000_000
+const FirstStray = 1_000_000
 
 // description is the Meta of a process's record.
 type description struct {
@@ -28,18 +28,18 @@ type naming struct {
 	anyFree bool
 }
 
-// claim takes the name with a number, waiting for it, or with AnyFree the first that is free.
+// Claim takes the name with a number, waiting for it, or with AnyFree the first that is free.
 // nameOf may change p.info to suit the number.
-func (p *process) claim(ctx context.Context, number int, nameOf func(number int) string) error {
+func (p *Process) Claim(ctx context.Context, number int, nameOf func(number int) string) error {
 	p.naming.Store(&naming{nameOf, number == AnyFree})
 	if number != AnyFree {
-		return p.node.Claim(ctx, nameOf(number))
+		return p.Node.Claim(ctx, nameOf(number))
 	}
 	return p.claimAnyFree(ctx, 0, nameOf)
 }
 
-func (p *process) claimAnyFree(ctx context.Context, from int, nameOf func(number int) string) error {
-	entries, _ := p.config.Directory.List(ctx, "") // only a short cut: claiming decides
+func (p *Process) claimAnyFree(ctx context.Context, from int, nameOf func(number int) string) error {
+	entries, _ := p.Config.Directory.List(ctx, "") // only a short cut: claiming decides
 	held := map[string]bool{}
 	for _, entry := range entries {
 		held[roster.PublicName(entry.Name)] = true
@@ -49,30 +49,30 @@ func (p *process) claimAnyFree(ctx context.Context, from int, nameOf func(number
 		if held[name] {
 			continue
 		}
-		p.node.Describe(p.info.Encode())
-		if err := p.node.TryClaim(ctx, name); !errors.Is(err, directory.ErrHeld) {
+		p.Node.Describe(p.Info.Encode())
+		if err := p.Node.TryClaim(ctx, name); !errors.Is(err, directory.ErrHeld) {
 			return err
 		}
 	}
 }
 
-// replace takes a name and its generations from their holder, unless this process could not serve them.
-func (p *process) replace(ctx context.Context, number int, nameOf func(number int) string) error {
+// Replace takes a name and its generations from their holder, unless this process could not serve them.
+func (p *Process) Replace(ctx context.Context, number int, nameOf func(number int) string) error {
 	p.naming.Store(&naming{nameOf: nameOf})
 	name := nameOf(number)
-	meta, _ := json.Marshal(description{Info: p.info, Replacement: true}) // plain fields cannot fail
-	p.node.Describe(meta)
-	return p.node.TakeOver(ctx, name, roster.Incoming(name), func(holder directory.Record) error {
+	meta, _ := json.Marshal(description{Info: p.Info, Replacement: true}) // plain fields cannot fail
+	p.Node.Describe(meta)
+	return p.Node.TakeOver(ctx, name, roster.Incoming(name), func(holder directory.Record) error {
 		const advice = "start new stages and gateways beside the old ones, and then drain those"
 		theirs, _ := roster.Decode(holder)
 		switch {
-		case p.draining.Load(): // or both would leave
+		case p.Draining.Load(): // or both would leave
 			return fmt.Errorf("cannot replace %s: this process has been drained", name)
-		case theirs.Protocol != p.info.Protocol:
-			return fmt.Errorf("cannot replace %s, which speaks protocol %d and not %d: %s", name, theirs.Protocol, p.info.Protocol, advice)
-		case theirs.Model != p.info.Model:
+		case theirs.Protocol != p.Info.Protocol:
+			return fmt.Errorf("cannot replace %s, which speaks protocol %d and not %d: %s", name, theirs.Protocol, p.Info.Protocol, advice)
+		case theirs.Model != p.Info.Model:
 			return fmt.Errorf("cannot replace %s, which has other model settings: give the same ones, or %s", name, advice)
-		case theirs.Contradicts(p.info):
+		case theirs.Contradicts(p.Info):
 			return fmt.Errorf("cannot replace %s, which computes something else from the same input: drain the one that is wrong, or %s", name, settingsAdvice)
 		}
 		return nil
@@ -82,30 +82,30 @@ func (p *process) replace(ctx context.Context, number int, nameOf func(number in
 // displaced decides what becomes of a process that finds its name taken after its lease has ended,
 // as after a pause. Unless an operator moved the name, the process is still wanted: it takes another
 // if it may, and can otherwise fail, so that its supervisor starts it again.
-func (p *process) displaced(ctx context.Context, name string) error {
-	visits := p.node.Visits() // so it may have work
+func (p *Process) displaced(ctx context.Context, name string) error {
+	visits := p.Node.Visits() // so it may have work
 	if moved := p.wasMoved(ctx, name); moved && visits {
-		p.startDrain()
+		p.StartDrain()
 		return nil
 	} else if moved {
 		return node.ErrReplaced
 	}
-	if naming := p.naming.Load(); p.draining.Load() {
-		return p.claimAnyFree(ctx, firstStray, naming.nameOf)
+	if naming := p.naming.Load(); p.Draining.Load() {
+		return p.claimAnyFree(ctx, FirstStray, naming.nameOf)
 	} else if naming.anyFree {
 		return p.claimAnyFree(ctx, 0, naming.nameOf)
 	}
 	if visits {
-		return p.node.Claim(ctx, name)
+		return p.Node.Claim(ctx, name)
 	}
-	if p.config.FailIfNameTaken {
+	if p.Config.FailIfNameTaken {
 		return fmt.Errorf("another process took the name %s after this one's lease had ended", name)
 	}
 	return node.ErrReplaced
 }
 
-func (p *process) wasMoved(ctx context.Context, name string) bool {
-	holder, err := p.config.Directory.Lookup(ctx, name)
+func (p *Process) wasMoved(ctx context.Context, name string) bool {
+	holder, err := p.Config.Directory.Lookup(ctx, name)
 	if err != nil {
 		return false
 	}

@@ -1,4 +1,4 @@
-package baton
+package cursor
 
 import (
 	"cmp"
@@ -14,8 +14,8 @@ import (
 // Each new token takes one resume off both counts. So a client that keeps getting further is never
 // refused for so long that its results are gone.
 const (
-	// resumeWindow is how long a cursor keeps the privilege: a stall, then a client's patience, twice over.
-	resumeWindow = 2 * time.Minute
+	// Window is how long a cursor keeps the privilege: a stall, then a client's patience, twice over.
+	Window = 2 * time.Minute
 	// maxResumes bounds a chain of resumes, each of which brings fresh cursors.
 	maxResumes = 32
 	// maxResumesHere bounds the resumes of one completion at one gateway within a window.
@@ -24,35 +24,35 @@ const (
 	maxResumedIDs = 1 << 17
 )
 
-// resumeLedger counts the privileged resumes of the last one or two windows.
-type resumeLedger struct {
-	current, previous map[completionID]resumeCount
+// Ledger counts the privileged resumes of the last one or two windows.
+type Ledger struct {
+	current, previous map[ID]resumeCount
 	turnedAt          clock.Time
 }
 
 // resumeCount has a completion's resumes, and the most tokens that any of them had seen.
 type resumeCount struct{ resumes, tokens int32 }
 
-// privileged reports whether a resume counts as work that the cluster has already accepted.
-func (l *resumeLedger) privileged(place *cursor, brought receipt, now clock.Time) bool {
-	if !brought.signed || int(place.resumes)-place.tokens > maxResumes || time.Since(brought.issued).Abs() > brought.window() {
+// Privileged reports whether a resume counts as work that the cluster has already accepted.
+func (l *Ledger) Privileged(place *Place, brought Receipt, now clock.Time) bool {
+	if !brought.Signed || int(place.Resumes)-place.Tokens > maxResumes || time.Since(brought.Issued).Abs() > brought.window() {
 		return false
 	}
-	if l.current == nil || now-l.turnedAt > resumeWindow {
-		l.previous, l.current, l.turnedAt = l.current, map[completionID]resumeCount{}, now
+	if l.current == nil || now-l.turnedAt > Window {
+		l.previous, l.current, l.turnedAt = l.current, map[ID]resumeCount{}, now
 	}
 	return l.countAt(place).resumes < maxResumesHere && len(l.current) < maxResumedIDs
 }
 
-func (l *resumeLedger) countAt(place *cursor) resumeCount {
-	count := cmp.Or(l.current[place.id], l.previous[place.id])
-	gained := max(int32(place.tokens)-count.tokens, 0)
+func (l *Ledger) countAt(place *Place) resumeCount {
+	count := cmp.Or(l.current[place.ID], l.previous[place.ID])
+	gained := max(int32(place.Tokens)-count.tokens, 0)
 	return resumeCount{resumes: max(count.resumes-gained, 0), tokens: count.tokens + gained}
 }
 
-// add counts a privileged resume that was accepted.
-func (l *resumeLedger) add(place *cursor) {
+// Add counts a privileged resume that was accepted.
+func (l *Ledger) Add(place *Place) {
 	count := l.countAt(place)
 	count.resumes++
-	l.current[place.id] = count
+	l.current[place.ID] = count
 }

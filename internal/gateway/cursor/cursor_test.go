@@ -1,46 +1,42 @@
-package baton
+package cursor
 
 import (
 	"encoding/base64"
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/model"
 )
 
-// PointCursorAt forges a cursor for one request that names the generation of another.
-func PointCursorAt(g *Gateway, request, other Request) string {
-	place, _, _ := g.startingCursor(&request)
-	theirPlace, theirs, _ := g.startingCursor(&other)
-	place.id = theirPlace.id
-	return string(place.encode(nil, theirs))
+type gateway struct {
+	Issuer
+	resumes Ledger
 }
 
-func gatewayWithSecret(secret string) *Gateway {
-	return &Gateway{spec: model.Spec{Settings: "1"}, fingerprint: "m", process: process{node: new(node.Node)}, config: GatewayConfig{CursorSecret: []byte(secret)}}
+func gatewayWithSecret(secret string) *gateway {
+	return &gateway{Issuer: Issuer{Model: "m", Secret: []byte(secret), Cluster: func() uint64 { return 1 }}}
 }
 
 // issue returns a request that resumes a new completion, with a cursor of some age.
-func issue(g *Gateway, age time.Duration) Request {
-	request := Request{Prompt: []Token{1}, MaxTokens: 9, Resumable: true}
-	place, _, _ := g.startingCursor(&request)
-	request.Cursor = string(place.encode(nil, receipt{issued: time.Now().Add(-age)}))
+func issue(g *gateway, age time.Duration) Request {
+	request := Request{Prompt: []model.Token{1}, MaxTokens: 9, Resumable: true}
+	place, _, _ := g.Start(&request)
+	request.Cursor = string(place.Encode(nil, Receipt{Issued: time.Now().Add(-age)}))
 	return request
 }
 
 // resume reports whether a resume is privileged, and returns the request for the next.
-func resume(t *testing.T, g *Gateway, request Request) (bool, Request) {
+func resume(t *testing.T, g *gateway, request Request) (bool, Request) {
 	t.Helper()
-	place, brought, err := g.startingCursor(&request)
+	place, brought, err := g.Start(&request)
 	if err != nil {
 		t.Fatal(err)
 	}
-	privileged := g.resumes.privileged(&place, brought, 0)
+	privileged := g.resumes.Privileged(&place, brought, 0)
 	if privileged {
-		g.resumes.add(&place)
+		g.resumes.Add(&place)
 	}
-	request.Cursor = string(place.encode(nil, receipt{issued: time.Now()}))
+	request.Cursor = string(place.Encode(nil, Receipt{Issued: time.Now()}))
 	return privileged, request
 }
 
@@ -49,10 +45,10 @@ func TestOnlyAFreshSignedCursorIsPrivileged(t *testing.T) {
 	longer := issue(ours, 0)
 	longer.MaxTokens++
 	changing := gatewayWithSecret("new")
-	changing.config.AcceptedCursorSecret = ours.config.CursorSecret
+	changing.AcceptedSecret = ours.Secret
 	_, renewed := resume(t, changing, issue(ours, 0))
 	for name, test := range map[string]struct {
-		at      *Gateway
+		at      *gateway
 		request Request
 		want    bool
 	}{
@@ -93,12 +89,12 @@ func TestReplayedCursorsLoseTheirPrivilege(t *testing.T) {
 }
 
 func TestAClientThatGetsFurtherKeepsItsPrivilege(t *testing.T) {
-	g, request := gatewayWithSecret("ours"), Request{Prompt: []Token{1}, MaxTokens: 300, Resumable: true}
+	g, request := gatewayWithSecret("ours"), Request{Prompt: []model.Token{1}, MaxTokens: 300, Resumable: true}
 	var all []Request
 	for i := range request.MaxTokens - 1 {
-		place, _, _ := g.startingCursor(&request)
-		place.advance([]Token{7})
-		request.Seen, request.Cursor = append(request.Seen, 7), string(place.encode(nil, receipt{issued: time.Now()}))
+		place, _, _ := g.Start(&request)
+		place.Advance([]model.Token{7})
+		request.Seen, request.Cursor = append(request.Seen, 7), string(place.Encode(nil, Receipt{Issued: time.Now()}))
 		if got, _ := resume(t, g, request); !got {
 			t.Fatalf("resume %d is not privileged, though it has seen a new token", i)
 		}
@@ -112,16 +108,16 @@ func TestAClientThatGetsFurtherKeepsItsPrivilege(t *testing.T) {
 }
 
 func TestAChainOfResumesThatGetsNoFurtherStopsBeingFresh(t *testing.T) {
-	g, request := gatewayWithSecret("ours"), Request{Prompt: []Token{1}, MaxTokens: 999, Resumable: true}
-	place, _, _ := g.startingCursor(&request)
-	request.Seen = make([]Token, 500)
-	place.advance(request.Seen)
-	var brought receipt
+	g, request := gatewayWithSecret("ours"), Request{Prompt: []model.Token{1}, MaxTokens: 999, Resumable: true}
+	place, _, _ := g.Start(&request)
+	request.Seen = make([]model.Token, 500)
+	place.Advance(request.Seen)
+	var brought Receipt
 	for second := range int64(400) {
-		request.Cursor = string(place.encode(nil, receipt{issued: time.Unix(1+second, 0)}))
-		place, brought, _ = g.startingCursor(&request)
+		request.Cursor = string(place.Encode(nil, Receipt{Issued: time.Unix(1+second, 0)}))
+		place, brought, _ = g.Start(&request)
 	}
-	if got := brought.issued.Unix(); got != 255 {
+	if got := brought.Issued.Unix(); got != 255 {
 		t.Errorf("the last cursor is as fresh as that of resume %d", got)
 	}
 }
@@ -134,33 +130,14 @@ func TestNoBitOfACursorCanChangeUnnoticed(t *testing.T) {
 		raw[bit/8] ^= 1 << (bit % 8)
 		request.Cursor = base64.RawURLEncoding.EncodeToString(raw)
 		raw[bit/8] ^= 1 << (bit % 8)
-		_, brought, err := g.startingCursor(&request)
-		believed := brought.signed
+		_, brought, err := g.Start(&request)
+		believed := brought.Signed
 		if bit/8 >= len(raw)-passBytes {
 			believed = g.Issued(request.Cursor, request.Client)
 		}
 		if believed || err == nil && bit/8 < len(raw)-signatureBytes {
 			t.Errorf("with bit %d changed: believed %v, error %v", bit, believed, err)
 		}
-	}
-}
-
-func TestAResumeReportsTheCachedTokensOfTheFirstAcceptance(t *testing.T) {
-	g, request := gatewayWithSecret("ours"), Request{Prompt: []Token{1, 2, 3}, MaxTokens: 9, Resumable: true}
-	start := func(reused int) *Stream {
-		place, brought, err := g.startingCursor(&request)
-		if err != nil {
-			t.Fatal(err)
-		}
-		s := newStream(g, &request, place, brought)
-		(*sink)(s).Reused(reused, reused)
-		(*sink)(s).Token(7, nil, 0)
-		return s
-	}
-	first := start(2)
-	request.Cursor, request.Seen = string(first.AppendCursor(nil, 1)), []Token{7}
-	if before, after := first.CachedTokens(), start(3).CachedTokens(); before != 2 || after != 2 {
-		t.Errorf("%d tokens were cached, and %d after the resume", before, after)
 	}
 }
 
@@ -172,7 +149,7 @@ func TestACursorAloneShowsWhoWasGivenItAndWhen(t *testing.T) {
 	}
 	for name, issued := range map[string]bool{
 		"another client": ours.Issued(fresh.Cursor, "stranger"),
-		"old":            ours.Issued(issue(ours, 2*resumeWindow).Cursor, fresh.Client),
+		"old":            ours.Issued(issue(ours, 2*Window).Cursor, fresh.Client),
 		"another secret": ours.Issued(issue(gatewayWithSecret("theirs"), 0).Cursor, fresh.Client),
 		"no secret":      keyless.Issued(issue(keyless, 0).Cursor, fresh.Client),
 		"short":          ours.Issued(fresh.Cursor[:8], fresh.Client),

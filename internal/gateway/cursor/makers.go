@@ -1,4 +1,4 @@
-package baton
+package cursor
 
 import (
 	"encoding/binary"

@@ -1,4 +1,4 @@
-package baton
+package process
 
 import (
 	"context"
@@ -45,9 +45,9 @@ const rejoinTime = 4 * time.Second
 
 const settingsAdvice = "set Spec.Settings to something that changes with the weights, such as their digest"
 
-// guardWeights puts what stands in for a model's missing Settings into the stage's record, and compares
+// GuardWeights puts what stands in for a model's missing Settings into the stage's record, and compares
 // it with the other stages', now and at every claim.
-func (p *process) guardWeights(ctx context.Context, spec model.Spec) error {
+func (p *Process) GuardWeights(ctx context.Context, spec model.Spec) error {
 	if spec.Settings != "" {
 		return nil
 	}
@@ -55,11 +55,11 @@ func (p *process) guardWeights(ctx context.Context, spec model.Spec) error {
 	if err != nil {
 		return fmt.Errorf("cannot identify the model by its program (%w): %s", err, settingsAdvice)
 	}
-	p.info.Program = program
-	p.config.Directory = weighedDirectory{p.config.Directory, p, p.info}
-	early, cancel := context.WithTimeout(ctx, recallAfter)
+	p.Info.Program = program
+	p.Config.Directory = weighedDirectory{p.Config.Directory, p, p.Info}
+	early, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
-	if err := checkWeights(early, p.config.Directory, p.info); !errors.Is(err, context.DeadlineExceeded) {
+	if err := checkWeights(early, p.Config.Directory, p.Info); !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
 	return ctx.Err() // with no directory, gateways keep the builds apart
@@ -87,7 +87,7 @@ func checkWeights(ctx context.Context, d directory.Directory, ours roster.Info) 
 // same moment, or while the stage had no name. Gateways keep the two apart until the check is done.
 type weighedDirectory struct {
 	directory.Directory
-	process *process
+	process *Process
 	ours    roster.Info
 }
 
@@ -97,7 +97,7 @@ func (d weighedDirectory) Claim(ctx context.Context, record directory.Record) (d
 		return nil, err
 	}
 	// A wipe erases who was there first. So a stage that returns from one gives newcomers the time to make way.
-	switch present := lease.Record().Epoch.Incarnation; d.process.node.Incarnation() {
+	switch present := lease.Record().Epoch.Incarnation; d.process.Node.Incarnation() {
 	case present:
 	case 0:
 		go d.checkAfter(rejoinTime, present)
@@ -107,7 +107,7 @@ func (d weighedDirectory) Claim(ctx context.Context, record directory.Record) (d
 	}
 	if err := checkWeights(ctx, d.Directory, d.ours); err != nil {
 		_ = lease.Release(ctx) // or else it expires
-		d.process.node.Stop(err)
+		d.process.Node.Stop(err)
 		return nil, err
 	}
 	return lease, nil
@@ -115,17 +115,17 @@ func (d weighedDirectory) Claim(ctx context.Context, record directory.Record) (d
 
 // checkAfter checks once more, unless another wipe has come first.
 func (d weighedDirectory) checkAfter(wait time.Duration, incarnation uint64) {
-	ctx := d.process.node.Context()
+	ctx := d.process.Node.Context()
 	select {
 	case <-time.After(wait):
 	case <-ctx.Done():
 		return
 	}
-	if d.process.node.Incarnation() != incarnation {
+	if d.process.Node.Incarnation() != incarnation {
 		return
 	}
 	if err := checkWeights(ctx, d.Directory, d.ours); err != nil {
-		d.process.node.LeaveFor(ctx, err)
+		d.process.Node.LeaveFor(ctx, err)
 	}
 }
 

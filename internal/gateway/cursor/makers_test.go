@@ -1,4 +1,4 @@
-package baton
+package cursor
 
 import (
 	"encoding/base64"
@@ -8,20 +8,21 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/model"
 )
 
 // The last release calls a cursor malformed unless it has whole words, and takes an odd last one for the build.
 func TestMakersLeaveACursorAsTheLastReleaseReadsIt(t *testing.T) {
 	g := gatewayWithSecret("ours")
-	g.spec.Stages = 2
+	g.Stages = 2
 	for _, where := range []owner.Whereabouts{
 		{Holders: []uint32{1, 2, 0, 4}, Makers: wire.Makers{5}},
 		{Holders: []uint32{1, 2, 0, 4}, Makers: wire.Makers{5, 6}, Build: 9},
 		{Makers: wire.Makers{5, 6, 7}, Build: 9},
 	} {
-		request := Request{Prompt: []Token{1}, MaxTokens: 9, Resumable: true}
-		place, _, _ := g.startingCursor(&request)
-		request.Cursor = string(place.encode(nil, receipt{where: where}))
+		request := Request{Prompt: []model.Token{1}, MaxTokens: 9, Resumable: true}
+		place, _, _ := g.Start(&request)
+		request.Cursor = string(place.Encode(nil, Receipt{Where: where}))
 		raw, _ := base64.RawURLEncoding.DecodeString(request.Cursor)
 		words := raw[headBytes : len(raw)-checkBytes-signatureBytes]
 		var build uint32
@@ -31,9 +32,9 @@ func TestMakersLeaveACursorAsTheLastReleaseReadsIt(t *testing.T) {
 		if len(words)%4 != 0 || build != where.Build {
 			t.Errorf("%+v takes %d bytes, and seems to have the build %d", where, len(words), build)
 		}
-		_, brought, err := g.startingCursor(&request)
-		if err != nil || !slices.Equal(brought.where.Makers, where.Makers) {
-			t.Errorf("%+v comes back as %+v, with %v", where, brought.where, err)
+		_, brought, err := g.Start(&request)
+		if err != nil || !slices.Equal(brought.Where.Makers, where.Makers) {
+			t.Errorf("%+v comes back as %+v, with %v", where, brought.Where, err)
 		}
 	}
 }

@@ -1,4 +1,5 @@
-package baton
+// Package worker loads a stage's engine, and runs its holder's jobs on it.
+package worker
 
 import (
 	"runtime"
@@ -13,21 +14,26 @@ import (
 // lastWords is how long a stage outlives its engine, so that its report of a crash arrives before its exit does.
 const lastWords = 10 * time.Millisecond
 
-func stopSoon(stop func(error), err error) { time.AfterFunc(lastWords, func() { stop(err) }) }
+// StopSoon stops a stage whose engine is lost.
+func StopSoon(stop func(error), err error) { time.AfterFunc(lastWords, func() { stop(err) }) }
 
-// worker is a holder with the one goroutine that calls its model. That goroutine holds no lock
+// Worker is a holder with the one goroutine that calls its model. That goroutine holds no lock
 // during a call, so heartbeats and I/O go on beside it.
-type worker struct {
+type Worker struct {
 	*holder.Holder
 	idle bool // guarded by the node's lock
 	wake chan struct{}
 	stop func(error) // guarded by the node's lock
 }
 
-func (w *worker) Tick(now clock.Time) {
+// New returns a worker that runs nothing until Compute.
+func New(h *holder.Holder) *Worker { return &Worker{Holder: h, wake: make(chan struct{}, 1)} }
+
+// Tick implements [node.Machine].
+func (w *Worker) Tick(now clock.Time) {
 	w.Holder.Tick(now)
 	if err := w.Failure(); err != nil && w.stop != nil {
-		stopSoon(w.stop, err)
+		StopSoon(w.stop, err)
 		w.stop = nil
 	}
 	if w.idle && w.HasWork(now) {
@@ -36,8 +42,8 @@ func (w *worker) Tick(now clock.Time) {
 	}
 }
 
-// compute runs jobs until the node has stopped and every state is closed.
-func (w *worker) compute(n *node.Node, engine model.Engine) {
+// Compute runs jobs until the node has stopped and every state is closed.
+func (w *Worker) Compute(n *node.Node, engine model.Engine) {
 	var turns *clock.Alarm // with one thread, the model has to make room for I/O itself
 	if runtime.GOMAXPROCS(0) == 1 {
 		if turns, _ = clock.NewAlarm(); turns != nil {
@@ -70,7 +76,7 @@ func (w *worker) compute(n *node.Node, engine model.Engine) {
 	}
 }
 
-func (w *worker) run(n *node.Node, engine model.Engine, job *holder.Job, turns *clock.Alarm) {
+func (w *Worker) run(n *node.Node, engine model.Engine, job *holder.Job, turns *clock.Alarm) {
 	if turns != nil && job.Long {
 		turns.AllowPreemption()
 	}

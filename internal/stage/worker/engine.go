@@ -1,0 +1,92 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"fernhollow.example/baton/internal/stage/warmup"
+	"fernhollow.example/baton/model"
+)
+
+// waitingEvery is how often a stage says that it still waits for its engine.
+const waitingEvery = 10 * time.Second
+
+// Prepared is an engine that is loaded and warm.
+type Prepared struct {
+	Engine model.Engine
+	Sample *warmup.Sample // as in holder.Config
+	// Pace and Call are the times of its warm-up, or 0.
+	Pace, Call time.Duration
+}
+
+// Order says which engine to load. WarmUp is as in baton.StageConfig.
+type Order struct {
+	Model  model.Model
+	Spec   model.Spec
+	Stage  int
+	WarmUp bool
+	Logger *slog.Logger
+}
+
+// Load loads the stage's engine and warms it up, for as long as that takes. If ctx ends
+// first, the engine may still be in a call.
+func Load(ctx context.Context, order Order) (Prepared, error) {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	var prepared Prepared
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		prepared, err = prepare(order, giveUp)
+		done <- err
+	}()
+	began, reminders := time.Now(), time.NewTicker(waitingEvery)
+	defer reminders.Stop()
+	for {
+		order.Logger.Info("waiting for the engine to load and warm up", "waited", time.Since(began).Round(time.Second))
+		select {
+		case err := <-done:
+			return prepared, err
+		case <-ctx.Done():
+			return Prepared{}, context.Cause(ctx)
+		case <-reminders.C:
+		}
+	}
+}
+
+// prepare calls lost if the engine is lost meanwhile, since its call may then never return.
+func prepare(order Order, lost func(cause error)) (prepared Prepared, err error) {
+	stage, spec := order.Stage, order.Spec
+	prepared.Engine, err = order.Model.Load(stage)
+	if err != nil {
+		return prepared, fmt.Errorf("load stage %d: %w", stage, err)
+	}
+	if spec.Settings == "" && !order.WarmUp {
+		if !spec.Inexact {
+			prepared.Sample = &warmup.Sample{Replays: true}
+		}
+		return prepared, nil
+	}
+	if watched, ok := prepared.Engine.(model.Watched); ok {
+		life := watched.Lifetime()
+		defer context.AfterFunc(life, func() { lost(context.Cause(life)) })()
+	}
+	prepared.Pace, prepared.Call, err = warmup.Run(prepared.Engine, spec, stage)
+	switch {
+	case errors.Is(err, model.ErrEngineLost):
+		return prepared, fmt.Errorf("warm up stage %d: %w", stage, err)
+	case err != nil: // the input was made up, so only real requests can show that the engine is broken
+		order.Logger.Warn("the engine failed its warm-up, so its first requests may be slow", "error", err)
+	}
+	if spec.Inexact && spec.Settings != "" { // with no Settings, only a sample can tell its weights apart
+		return prepared, nil
+	}
+	prepared.Sample = warmup.TakeSample(prepared.Engine, spec, stage)
+	if prepared.Sample.Answer == 0 && !spec.Inexact {
+		order.Logger.Warn("the engine fails on made-up input or does not repeat its answer, so it gets no work beside a peer that does")
+	}
+	return prepared, nil
+}
