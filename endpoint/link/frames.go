@@ -23,12 +23,12 @@ const Protocol = 5
 //	bye             <----->     ack
 const (
 	frameHello   = 1  // greeting, kept the same in every version as far as its protocol field
-	frameWelcome = 2  // greeting
+	frameWelcome = 2  // greeting; either side repeats it when it gets a new name
 	frameRefusal = 3  // one byte of Reason, then text; the same in every version
 	frameData    = 4  // header, then messages, each a 4-byte length and that many bytes; with none, a probe
 	frameAck     = 5  // header
 	frameAsk     = 6  // header; the sender wants a fresh lease proof
-	frameBye     = 7  // header; numbered like data, and the last
+	frameBye     = 7  // header, then one byte if the sender has retired; numbered like data, and the last
 	frameFlight  = 8  // as frameData, to be acknowledged at once
 	frameCheck   = 9  // check; not numbered, and so not sent again
 	frameFinding = 10 // finding; likewise

@@ -67,6 +67,8 @@ type Holder struct {
 	Leaving, Delisted bool
 	// Crashed means that it has sent a wire.Crashed.
 	Crashed bool
+	// EndedInCall means that it was lost in a call that it had announced to some gateway.
+	EndedInCall bool
 	// Foreign means that it is another cell's, and gets no new work.
 	Foreign bool
 	// Unlisted counts the stages of its machine that the gateway does not list.
@@ -80,7 +82,7 @@ type Holder struct {
 	Reason  string
 	// Barred is the reason for that verdict, or "".
 	Barred string
-	// ServingSince is when the holder last came back, with nothing to do.
+	// ServingSince is when the holder last came back, with nothing to do. Package placement may put it earlier.
 	ServingSince clock.Time
 	// Speed is its engine's as a multiple of the stage's mean, or 0 if that is unknown. Package placement keeps it.
 	Speed float64
@@ -96,6 +98,7 @@ type Holder struct {
 	unanswered                        time.Duration
 	deadLinks                         []*deadLink // that it reports
 	isolatedUntil                     clock.Time
+	knownSlow                         bool // the log has said so since it last served
 	costlySince                       clock.Time
 	slowUntil, leftUntil, brokenUntil clock.Time
 }
@@ -281,9 +284,10 @@ func (d *Detector) decide(h *Holder, now clock.Time) {
 		h.leftUntil = 0 // it is needed after all, and its work must not go back and forth
 	}
 	h.Verdict, h.Reason = d.verdict(h, now)
-	if h.Verdict == Slow && before == Serving {
+	if h.Verdict == Slow && !h.knownSlow {
 		d.config.Logger.Warn("moving work off a slow stage", "stage", h.Name, "wait_for_core", h.Report.CPUWait, "call", h.Report.RecentTime)
 	}
+	h.knownSlow = h.Verdict == Slow || h.knownSlow && h.Verdict != Serving
 	if h.Verdict == Serving && before != Serving && h.Link.Running()+h.Report.Others == 0 && before != Suspect {
 		h.ServingSince = now
 	}

@@ -34,7 +34,6 @@ type scope struct {
 	borrowed []int          // by stage: from how many of the next cells
 	// visited has the cells in which resumes seek their state, with the time of the latest.
 	visited map[int]clock.Time
-	foreign int // listed holders
 }
 
 func newScope(size cells.Size, stages int) scope {
@@ -176,12 +175,9 @@ func (s *Gateway) tendScope(now clock.Time) {
 
 func (s *Gateway) markForeign() {
 	c, onHost := &s.scope, map[string]int{}
-	c.foreign = 0
 	for _, l := range s.view.listed {
 		onHost[l.Host] += l.names
-		if l.Foreign = !c.uses(l.process); l.Foreign {
-			c.foreign++
-		}
+		l.Foreign = !c.uses(l.process)
 	}
 	for _, l := range s.view.listed {
 		l.Unlisted = c.StagesOn(l.Host) - onHost[l.Host]

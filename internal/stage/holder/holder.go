@@ -140,6 +140,7 @@ type Holder struct {
 	reports   reports
 	cpu       cpuMeter
 
+	outgoing      outgoing
 	introductions introductions
 
 	copyWindows map[*link.Session]*copyWindow
@@ -342,6 +343,7 @@ func (h *Holder) Tick(now clock.Time) {
 	h.tendRefills(now)
 	h.grantMemory(now)
 	h.moveCache(now)
+	h.tendExports(now)
 	h.tendIdleTurns(now)
 	h.scheduler.Tick(now)
 	h.store.Tick(now)

@@ -166,10 +166,13 @@ func (e Export) View() ExportView {
 		return ExportView{Awaited: b.saving.awaited, Behind: b.saving.end - b.saving.next}
 	}
 	return ExportView{
-		Link: f.Link, Behind: b.released - f.Next(), Lag: b.copyLag(f), PromptLeft: b.known - b.released,
+		Link: f.Link, Behind: b.exportable(f) - f.Next(), Lag: b.copyLag(f), PromptLeft: b.known - b.released,
 		Awaited: b.yielding, CatchUp: f.catchUp, CaughtUp: f.caughtUp, Second: f.Next() < b.copied,
 	}
 }
+
+// IsCopy tells a copy from a save.
+func (e Export) IsCopy() bool { return e.feed != nil }
 
 // Mark points to a byte that stays with the export, for the scheduler's own use.
 func (e Export) Mark() *uint8 {

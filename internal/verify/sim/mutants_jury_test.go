@@ -9,7 +9,28 @@ var juryMutants = []policyMutant{
 		{"jury/holder.go", "if c.rollCall.awaits(", "if false && c.rollCall.awaits("},
 	}},
 	{"no dial of a juror that is only behind", "TestAJurorThatIsOnlyBehindIsNotDialed", []patch{
-		{"jury/holder.go", "> rollCallEvery", "> c.tenure.length/4"},
+		{"jury/holder.go", "> rollCallEvery", ">= 0"},
+	}},
+	{"asking a bare majority", "TestAsksThinOutWhenJurorsAreLate", []patch{
+		{"jury/holder.go", "min(len(ready), majority(jury.Jurors))", ""},
+	}},
+	{"asking jurors in turn", "TestAMarkedHolderOutlastsAnyTwoOfItsJurors", []patch{
+		{"jury/holder.go", "cmp.Compare(a.asked, b.asked)", "cmp.Compare(b.asked, a.asked)"},
+	}},
+	{"time for a slow directory", "TestADirectoryThatIsOnlySlowBringsFewAsks", []patch{
+		{"jury/holder.go", "+c.tenure.slowness(now)", ""},
+	}},
+	{"a roll call that lasts while answers come", "TestJurorsKeepTheirSeatsIfAllAreLate", []patch{
+		{"jury/holder.go", "c.rollCall.quiet = 0", ""},
+	}},
+	{"no haste when a juror goes to another cell", "TestNewCellsChangeJuriesSeldomAndNotAtOnce", []patch{
+		{"jury/holder.go", "!goodbye || s.PeerRetired()", "true"},
+	}},
+	{"haste when a juror leaves", "TestAGatewayThatLeavesLosesItsSeatsAtOnce", []patch{
+		{"jury/holder.go", " || s.PeerRetired()", ""},
+	}},
+	{"requests wait through a brief lapse", "TestABriefLapseRefusesNoRequest", []patch{
+		{"gateway/health/reach.go", "< renewalGap", "< 0"},
 	}},
 	{"asking the jury", "TestNoClientNoticesThatTheDirectoryIsAway", []patch{
 		{"jury/court.go", "c.askIfLate(now)", "c.askAt = clock.Never"},
@@ -54,16 +75,46 @@ var juryMutants = []policyMutant{
 		{"jury/juror.go", "return since + mark.Lease", "return since"},
 	}},
 	{"keeping holders that prove their leases", "TestNoClientNoticesThatTheDirectoryIsAway", []patch{
-		{"jury/docket.go", "s.Peer().Name == e.Name && s.Proven(now)", "false"},
+		{"jury/docket.go", "s.Proven(now)", "false"},
 	}},
 	{"no voucher for a holder with a successor", "TestASecondHolderEndsTheFirstOnceJurorsSeeIt", []patch{
 		{"jury/juror.go", " || c.docket.hasSuccessor(holder)", ""},
+	}},
+	{"a second cluster waits for the fleet", "TestASecondClusterGetsNoWorkUntilTheFleetHasJoinedIt", []patch{
+		{"jury/arrivals.go", "!d.keepsForgotten(change.Epoch.Incarnation)", "true"},
+	}},
+	{"keeping a holder whose name a second cluster has", "TestAHolderKeepsItsWorkWhenASecondClusterHasItsName", []patch{
+		{"jury/arrivals.go", "old = nil", ""},
+	}},
+	{"a guest's pause is fenced", "TestAStageThatOutlastsItsLeaseServesAgainAsANewInstance", []patch{
+		{"jury/guests.go", "t == nil || !c.links.Leased(now)", "t == nil"},
+	}},
+	{"no guest drops work", "TestAStageWithWorkWaitsForTheDirectoryThoughItIsInvited", []patch{
+		{"jury/guests.go", "work == 0 && ", ""},
+	}},
+	{"a gateway with no lease becomes a guest", "TestAFleetThatHasLapsedServesAgainWithNoDirectory", []patch{
+		{"jury/guests.go", "> strandedAfter", "> RideOut"},
+	}},
+	{"a guest takes its predecessor's place", "TestProcessesRestartWithNoDirectory", []patch{
+		{"jury/guests.go", "e.Address == guest.Address", "false"},
+	}},
+	{"remembering where stages were", "TestAStageThatLeftBeforeTheOutageIsFoundAgain", []patch{
+		{"gateway/steer/view.go", "v.noteVacancy(l)", ""},
+	}},
+	{"inviting in turn", "TestAStageThatLeftBeforeTheOutageIsFoundAgain", []patch{
+		{"jury/guests.go", "p.Address > c.guests.lastInvited", "true"},
+	}},
+	{"a saved view gives way to the directory's", "TestAGatewayDropsWhatItRecalledOnceTheDirectoryAnswers", []patch{
+		{"jury/docket.go", "c.forgetRecalled(now)", ""},
+	}},
+	{"a guest outlasts a short cut", "TestAGatewayThatIsCutOffKeepsItsGuests", []patch{
+		{"jury/docket.go", "e.unlisted() && late", "false && late"},
 	}},
 	{"every juror must find the directory", "TestADirectoryThatHasForgottenWaitsForTheFleet", []patch{
 		{"jury/jury.go", "len(union(r.Awaited, r.Done)) == len(r.Done)", "len(r.Done) > 0"},
 	}},
 	{"reporting after the last voucher", "TestNoNameIsFreedWhileAVoucherRuns", []patch{
-		{"jury/juror.go", "if j.reached(end, now) {", "if j.reached(min(end, 0), now) {"}, {"jury/juror.go", " || c.docket.keepsForgotten()", ""},
+		{"jury/juror.go", "if j.reached(end, now) {", "if j.reached(min(end, 0), now) {"}, {"jury/juror.go", " || c.docket.keepsForgotten(j.present())", ""},
 	}},
 	{"a report is final", "TestAJurorThatHasGivenItsWordVouchesNoMore", []patch{
 		{"jury/juror.go", "if j.reported && ", "if false && "},
