@@ -32,7 +32,9 @@ type inquiry struct {
 	refutedBy clock.Time // when a witness that reaches the suspect will have said so
 	strain    strain     // at askedAt
 	questions []*link.Question
-	concluded bool // the suspect was given up
+	beside    []*link.Question // about a neighbour, since the suspect may have exited alone
+	witness   *Holder          // the latest
+	concluded bool             // the suspect was given up
 }
 
 func (q *inquiry) finding() link.Finding { return findingOf(q.questions) }
@@ -53,7 +55,7 @@ func (q *inquiry) covers(h *Holder) bool {
 	case !q.suspect.judged() && !q.concluded: // its link has ended, and nothing more will be found out
 		return false
 	}
-	return q.suspect == h || h.domain.heardAt <= q.openedAt
+	return q.suspect == h || h.domain.heardAt <= q.openedAt && findingOf(q.beside) != link.Reached
 }
 
 // inquiryAbout returns a suspect's inquiry. It opens one only if some stream needs the answer.
@@ -117,8 +119,22 @@ func (d *Detector) askWitnesses(h *Holder, now clock.Time) {
 		q.questions = append(q.questions, w.Link.Session().AskAbout(suspect, wait, now))
 		queueing = max(queueing, w.Link.Session().Queueing())
 	}
+	if len(witnesses) > 0 {
+		q.witness = witnesses[0]
+	}
 	q.askedAt, q.strain = now, d.strainBeside(h)
 	q.refutedBy = now + max(d.Permit(h)/8, handshakeTrips*queueing)
+}
+
+// askAboutNeighbour is for a holder that another's inquiry covers. A witness that reaches it says so at once.
+func (d *Detector) askAboutNeighbour(h *Holder, now clock.Time) {
+	q := h.inquiry
+	if q.beside != nil || q.witness == nil {
+		return
+	}
+	if h.needed() && q.witness.dialed() {
+		q.beside = append(q.beside, q.witness.Link.Session().AskAbout(h.Link.Session(), d.answerTime(h), now))
+	}
 }
 
 func handshakeTime(s *link.Session) time.Duration { return handshakeTrips * s.Quickest() }
@@ -163,14 +179,11 @@ func (d *Detector) witnesses(suspect *Holder) *contact {
 func (d *Detector) cutFor(h *Holder, now clock.Time) time.Duration {
 	openedAt := h.inquiry.openedAt
 	cut := d.inContactFor(d.witnesses(h), openedAt, now)
-	if overdueRenewal(d.links.SinceRenewal(now), d.links.LeaseLeft(now)) || d.seemsUnplugged(now) {
+	if d.links.Lapsing(now) || d.seemsUnplugged(now) {
 		return cut
 	}
 	return max(cut, d.inContactFor(&d.anyone, max(openedAt, d.elsewhere.last), now))
 }
-
-// overdueRenewal reports whether a lease has run down by nearly half, which neither a directory nor a jury allows if it is reached.
-func overdueRenewal(unrenewed, left time.Duration) bool { return 9*unrenewed > 4*(unrenewed+left) }
 
 func (d *Detector) inContactFor(c *contact, from, now clock.Time) time.Duration {
 	if !d.unbroken(c, now) {

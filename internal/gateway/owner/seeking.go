@@ -16,6 +16,9 @@ import (
 // that could not reach it. So the first stage gets no input until the policy has asked all holders. If a stage
 // is better run elsewhere, the generation is then launched again. Each stage is sought once.
 
+// Resumes reports whether the generation goes on with an earlier stream of its client.
+func (g *Generation) Resumes() bool { return g.acceptedAt != 0 }
+
 // Asking reports whether a resume waits for Settle or Recall.
 func (g *Generation) Asking() bool { return g.asking && g.seeking != nil }
 
@@ -88,4 +91,16 @@ func (o *Owner) Recall(g *Generation, found map[int]*Peer, now clock.Time) {
 // as a resume does, so their holders must stay for them.
 func (o *Owner) dropRelaunched() {
 	o.relaunching = slices.DeleteFunc(o.relaunching, func(g *Generation) bool { return g.Routed() || g.Ended() })
+}
+
+// noteEvicted records when a resume may do without a holder.
+func (o *Owner) noteEvicted(p *Peer, evicted bool, now clock.Time) {
+	kind := record.Regained
+	if evicted {
+		kind = record.GaveUp
+	}
+	if o.config.Audit != nil && p.evicted != evicted {
+		o.config.Audit.Record(record.Event{Kind: kind, At: now, Value: p.Address.Instance})
+	}
+	p.evicted = evicted
 }

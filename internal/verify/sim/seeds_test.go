@@ -93,6 +93,8 @@ func TestSeeds(t *testing.T) {
 					run = runHistories
 				case *onlyMode == forksMode.name:
 					run = runForks
+				case *onlyMode == resumesMode.name:
+					run = runResumes
 				case *onlyMode == tiersMode:
 					run = runInTiers
 				case *onlyMode == cellsMode:
