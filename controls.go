@@ -19,8 +19,7 @@ func (g *Gateway) followControls(ctx context.Context) error {
 	n := g.process.Node
 	known, setKnown := context.WithCancel(n.Context())
 	defer setKnown()
-	var serial int64
-	n.Inspect(func(clock.Time) { serial = g.controls.Serial }) // of a saved view
+	serial := int64(-1) // the first answer replaces any that were saved
 	cordoned, announced := false, true
 	go control.Follow(n.Context(), store, g.process.Config.Logger, func(controls control.Controls) {
 		defer setKnown()

@@ -226,7 +226,9 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		g.hooks.finish()
 		p.Finish()
 	})
-	go g.hostGuests()
+	starting, started := context.WithCancel(ctx)
+	defer started()
+	go g.hostGuests(starting)
 	if err := p.Join(ctx, g.enter); err != nil {
 		g.Close()
 		return nil, err

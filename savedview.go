@@ -2,6 +2,7 @@ package baton
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -71,43 +72,59 @@ func replaceFile(path, draft string, text []byte) error {
 	return os.Rename(draft, path)
 }
 
-// hostGuests does all that the gateway does for want of a directory, until it stops.
-func (g *Gateway) hostGuests() {
+// hostGuests does all that the gateway does for want of a directory, until it stops. starting ends with its start.
+func (g *Gateway) hostGuests(starting context.Context) {
 	n := g.process.Node
-	if clerk, ok := g.process.Config.Directory.(directory.Clerk); ok {
-		defer time.AfterFunc(process.Patience, func() { g.recall(clerk.LeaseLength()) }).Stop()
-		n.InviteGuests(g.owner.Vacancies, func() { g.visit(n.Name(), n.Incarnation(), clerk.LeaseLength()) })
+	clerk, ok := g.process.Config.Directory.(directory.Clerk)
+	if !ok {
+		return
 	}
+	if view, err := g.readView(); err == nil {
+		go g.startAsGuest(starting, view, clerk.LeaseLength())
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		g.process.Config.Logger.Warn("cannot read the saved view, so the gateway needs the directory to start", "error", err)
+	}
+	n.InviteGuests(g.owner.Vacancies, func() { g.visit(n.Name(), n.Incarnation(), clerk.LeaseLength()) })
 }
 
-func (g *Gateway) visit(name string, incarnation uint64, lease time.Duration) {
-	// It fails if the directory has answered after all, or there are streams left.
-	if _, err := g.process.Node.Visit(name, g.process.Info.Encode(), jury.Invitation{Incarnation: incarnation, Lease: lease}); err == nil {
-		g.process.SetVisiting()
-	}
-}
-
-// recall starts a gateway that has not heard from the directory on the saved view.
-func (g *Gateway) recall(lease time.Duration) {
-	p := &g.process
-	var view savedView
+func (g *Gateway) readView() (view savedView, err error) {
 	text, err := os.ReadFile(g.viewFile())
 	if err == nil {
 		err = json.Unmarshal(text, &view)
 	}
-	if err != nil {
-		if !errors.Is(err, fs.ErrNotExist) {
-			p.Config.Logger.Warn("cannot read the saved view, so the gateway needs the directory to start", "error", err)
-		}
-		return
-	}
+	return view, err
+}
+
+func (g *Gateway) visit(name string, incarnation uint64, lease time.Duration) {
+	// It fails if the gateway has a lease after all, or streams.
+	_, _ = g.process.Node.Visit(name, g.process.Info.Encode(), jury.Invitation{Incarnation: incarnation, Lease: lease})
+}
+
+// startAsGuest ends the start if the directory stops answering at any point of it.
+func (g *Gateway) startAsGuest(starting context.Context, view savedView, lease time.Duration) {
+	p := &g.process
 	name := g.predecessor(view.Records)
-	records := slices.DeleteFunc(view.Records, func(r directory.Record) bool { return r.Name == name })
-	if len(records) == 0 || !p.Node.Recall(records) {
-		return
+	others := slices.DeleteFunc(view.Records, func(r directory.Record) bool { return r.Name == name })
+	for {
+		asking, cancel := context.WithTimeout(starting, process.Patience)
+		_, err := p.Config.Directory.Lookup(asking, name)
+		<-asking.Done()
+		if cancel(); starting.Err() != nil {
+			return
+		}
+		if err == nil || errors.Is(err, directory.ErrNotFound) {
+			continue
+		}
+		p.Node.Recall(others)
+		p.Node.Do(func(now clock.Time) { g.obey(view.Controls, now) })
+		if listed := p.Node.Listed(); len(listed) > 0 {
+			g.visit(name, listed[0].Epoch.Incarnation, lease)
+		}
+		if p.Node.Stats().OnJuryFor > 0 { // as a guest, or with a name and a jury
+			p.SetVisiting()
+			return
+		}
 	}
-	p.Node.Do(func(now clock.Time) { g.obey(view.Controls, now) })
-	g.visit(name, records[0].Epoch.Incarnation, lease)
 }
 
 // predecessor returns the name that the gateway probably had before it restarted.

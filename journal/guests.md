@@ -31,6 +31,7 @@ Proofs are for one name, so every session used to hang up and greet again. After
 - **A gateway that was cut off dropped a healthy guest** after 600 ms with no proof, and a step ran twice. While the directory is away, guests are now judged like any other stage.
 - **A wiped directory stayed closed.** A holder had two names, and the gateway waited for it to claim both again. The simulator had missed that, since it reported forgotten names first and the real watch reports them last. It now has the real order.
 - **So did one that had ignored a juror's exit.** A restarted gateway reported that before the others had closed the directory. It now repeats the report when it sees a guest listed.
+- **A gateway that lost the directory halfway through its start never served,** since only the lack of a first view made it a guest. It now goes on checking that the directory answers until it has started.
 - **A gateway counted as started only once it could serve,** so `baton start` hung if a stage was down too.
 
 ## What is left

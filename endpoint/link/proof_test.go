@@ -24,3 +24,15 @@ func TestAProofEndsLongBeforeALongLease(t *testing.T) {
 		t.Error("a new proof did not deliver the message")
 	}
 }
+
+func TestAProofDoesNotCountForTheNextName(t *testing.T) {
+	a, b := newSide("a", 1), newSide("b", 2)
+	session := a.Dial(b.self, false, began)
+	exchange(a, b, began, nil)
+	renamed := Identity{Name: "c"}
+	b.SetName(renamed, began+time.Second, began)
+	exchange(a, b, began, nil)
+	if session.Peer().Identity != renamed || !session.Proven(began) || session.Proven(began+time.Second) {
+		t.Errorf("the peer is %v, and its proof lasts %v", session.Peer(), session.provenUntil-began)
+	}
+}

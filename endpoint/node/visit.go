@@ -68,14 +68,13 @@ func (n *Node) Visits() (visits bool) {
 	return visits
 }
 
-// Recall passes saved records to a Watch that has reported nothing yet, and reports whether it has done so.
-func (n *Node) Recall(records []directory.Record) (recalled bool) {
+// Recall passes saved records to a Watch that has reported nothing yet.
+func (n *Node) Recall(records []directory.Record) {
 	n.Do(func(now clock.Time) {
-		if recalled = n.apply != nil && !n.viewed; recalled {
+		if n.apply != nil && !n.viewed {
 			n.court.Recall(records, now)
 		}
 	})
-	return recalled
 }
 
 // Listed returns the records to save for that.
