@@ -58,8 +58,8 @@ func TestMetricsAlertsAndTheirManualAgree(t *testing.T) {
 	_, ofStage := get(t, stageMetricsURL(t, dir)+"/metrics", "")
 	served += ofStage
 	for _, want := range []string{
-		`baton_gateway_ended_total{outcome="completed"} 1`, "baton_gateway_first_token_wait_seconds_count 1",
-		"baton_gateway_token_wait_seconds_count 19", `baton_stage_positions_total{kind="step",stage="0"} 27`,
+		`baton_gateway_ended_total{outcome="completed"} 1`, `baton_gateway_first_token_wait_seconds_count{tier="standard"} 1`,
+		`baton_gateway_token_wait_seconds_count{tier="standard"} 19`, `baton_stage_positions_total{kind="step",stage="0"} 27`,
 		`baton_key_tokens_total{key="anonymous"} 20`, `baton_key_prompt_tokens_total{key="anonymous"} 8`,
 	} {
 		if !strings.Contains(served, "\n"+want+"\n") {
