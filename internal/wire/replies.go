@@ -75,6 +75,8 @@ type Report struct {
 	Draining bool
 	// Halting means that the time for its drain is up. See [Flushed].
 	Halting bool
+	// Lapsing means that its lease is running out.
+	Lapsing bool
 	// Crowding is as in link.Table.
 	Crowding time.Duration
 	Batch    BatchLoad
@@ -134,7 +136,7 @@ func (m *Report) fields(c *codec.Codec) {
 	c.Count(&m.Working)
 	m.CPU.fields(c)
 	batch := m.Batch != BatchLoad{}
-	c.Flags(&m.Draining, &m.Halting, &batch)
+	c.Flags(&m.Draining, &m.Halting, &batch, &m.Lapsing)
 	if batch {
 		m.Batch.fields(c)
 	}

@@ -152,7 +152,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Read = h.readPace
 	report.Results = h.remnants.bytes
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining
-	report.Halting = h.halting
+	report.Halting, report.Lapsing = h.halting, h.links.Lapsing(now)
 	report.Crowding = h.links.Crowding(now)
 	report.Extras, report.Longest = r.extras.Weight(h.config.Spec, h.config.Stage), r.longest
 	report.CPU, report.Owners = h.cpu.reading(), h.workingOwners()
@@ -164,6 +164,9 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	}
 	h.coder.Send(o.link, &report)
 	o.reportedAt, o.reportAt = now, clock.Never
+	if o.live > 0 {
+		o.link.WillSend(now + o.reportEvery)
+	}
 	if o.bindings > 0 || len(h.bindings) > 0 || report.Results > 0 || h.running || len(h.unheard) > 0 {
 		h.reportBy(o, now+h.reportInterval(o))
 	} else {

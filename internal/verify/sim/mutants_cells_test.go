@@ -34,6 +34,9 @@ var cellsMutants = []policyMutant{
 	{"room to spare", "TestFloodOverflowsOnlyIntoRoomToSpare", []patch{
 		{"gateway/steer/bids.go", "overflowLeeway = -0.2", "overflowLeeway = 1"},
 	}},
+	{"overflow reserves its limit", "TestAFloodLeavesAnotherCellMemoryForItsOwn", []patch{
+		{"gateway/steer/admission.go", "request.Expected, request.Growth = positions, 0", ""},
+	}},
 	{"no wait for a slow cell", "TestSlowCellDoesNotDelayTheOthersRequests", []patch{
 		{"gateway/relay/backs.go", "b.delay <= bidTime && ", ""},
 	}},
@@ -42,6 +45,12 @@ var cellsMutants = []policyMutant{
 	}},
 	{"results wait for a frozen front", "TestRelayedStreamGoesOnAfterItsFrontsPause", []patch{
 		{"stage/holder/remnants.go", "if m.HeldUp {", "if false {"},
+	}},
+	{"routes at once after a pause", "TestStreamsGoOnSoonAfterTheirGatewayWakes", []patch{
+		{"gateway/steer/steer.go", "s.tendUnrouted(now)", ""},
+	}},
+	{"a replica warms up once", "TestStreamsComeHomeSoonAfterAStagesRestart", []patch{
+		{"gateway/placement/fleet.go", "r.shareWarmUp()", ""},
 	}},
 	{"a silent front", "TestRelayedGenerationEndsWithItsFront", []patch{
 		{"gateway/relay/fronts.go", "frontSilence = 1800", "frontSilence = 2100"},

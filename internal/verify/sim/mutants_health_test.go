@@ -29,10 +29,10 @@ var healthMutants = []policyMutant{
 		{"gateway/health/redials.go", "d.elsewhere.since > max(h.suspectedAt, h.dialedAt)", "false"},
 	}},
 	{"a limit with no witness", "TestTheLossOfAllOtherMachinesIsFoundWithNoWitness", []patch{
-		{"gateway/health/witnesses.go", "if overdueRenewal(", "if true || overdueRenewal("},
+		{"gateway/health/witnesses.go", "if d.links.Lapsing(", "if true || d.links.Lapsing("},
 	}},
 	{"a lease that runs down as a sign of a cut", "TestLongCutOfASharedMachineCostsNoStageItsWork", []patch{
-		{"gateway/health/witnesses.go", "if overdueRenewal(", "if false && overdueRenewal("},
+		{"gateway/health/witnesses.go", "if d.links.Lapsing(", "if false && d.links.Lapsing("},
 	}},
 	{"another gateway that reaches a stage", "TestGatewayThatAloneMissesAStageSendsItsClientsAwayInTime", []patch{
 		{"gateway/health/gateways.go", "(c.refuted || alone)", "alone"},
@@ -42,6 +42,18 @@ var healthMutants = []policyMutant{
 	}},
 	{"other gateways as witnesses", "TestGatewaysKeepTheirStreamsWhileAllStagesAreAway", []patch{
 		{"gateway/health/gateways.go", "c.confirmedAt = now", ""},
+	}},
+	{"a stalled connection is kept beside a new one", "TestASlowNetworkEverywhereCostsNoFailover", []patch{
+		{"../endpoint/link/sweep.go", "s.TryNewConnection()", "s.disconnect(now)"},
+	}},
+	{"an overtaken connection is still heard", "TestSuddenLagEverywhereEvictsNoStage", []patch{
+		{"../endpoint/link/receive.go", "s.takeOvertaken(frame, now)", ""},
+	}},
+	{"time for a late witness to refute", "TestLateWitnessesStartFewRebuilds", []patch{
+		{"gateway/health/witnesses.go", "handshakeTrips*queueing", "0"},
+	}},
+	{"acknowledgements that wait for a heartbeat", "TestASlowHeartbeatCarriesTheAcknowledgementOfItsPermit", []patch{
+		{"../endpoint/link/session.go", "s.speaksBy = by", ""},
 	}},
 	{"slow verdict", "TestStarvedMachineLosesItsWork", []patch{
 		{"gateway/health/health.go", "d.judgeSpeed(h, now)", ""},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -20,6 +21,12 @@ func (s *script) expectNoStepAgain(c *client, what string) {
 	s.expect(c.err == nil && s.stepsAgain() == 0, "measured: %s: it ended with %v, and %d steps ran again", what, c.err, s.stepsAgain())
 }
 
+// misname has the cursor name another holder for a stage, as if the client had missed a move from there.
+func (c *client) misname(p *process) {
+	c.request.Earlier.Holders = slices.Clone(c.request.Earlier.Holders)
+	c.request.Earlier.Holders[p.info.Stage] = uint32(p.links.Instance())
+}
+
 func threeGateways(s *setup) { s.gateways = 3 }
 
 // After a gateway's own cut, TCP brings each connection back at its own time.
@@ -37,7 +44,7 @@ func TestAResumeWaitsForTheLinkThatComesBackLast(t *testing.T) {
 			s.after(3900*time.Millisecond, s.part(s.gateway(), []*process{last}))
 			s.runFor(3200 * time.Millisecond)
 			if !cursorNamesIt {
-				c.request.Earlier.Holders = c.request.Earlier.Holders[:2]
+				c.misname(s.pick(func(p *process) bool { return p.info.Stage == 2 && p != last }))
 			}
 			c.connect()
 			s.expectNoStepAgain(c, name)
@@ -112,4 +119,130 @@ func TestAStageOfASmallCellOutlastsTheDirectoryAndAGateway(t *testing.T) {
 	moved := slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == record.Lost })
 	s.expect(!moved && c.longestWait < 200*time.Millisecond, "a stream waited %v; a stage was given up: %v", c.longestWait, moved)
 	s.expectNoStepAgain(c, "with a gateway paused")
+}
+
+// No stage fails in resumesMode, so only the end of its lease can excuse a step that runs twice.
+var resumesMode = mode{name: "resumes", maxFaults: 8, healing: 1, replicas: 2, juries: true, faults: []namedFault{
+	gatewayCut, gatewayCut, gatewayDrain, {"kill of a gateway", toGateway(kill)}, {"pause of a gateway", toGateway(pause)},
+	{"cut of a gateway from the directory", toGateway(loseDirectory)}, {"stale view", staleView}, {"outage", outage},
+	{"resume", resume}, {"resume", resume}, {"resume", resume}, {"move", move}, {"move", move}, {"drain", drain}, {"join", join},
+}}
+
+func runResumes(seed uint64, trace io.Writer) Result { return runMode(&resumesMode, seed, trace) }
+
+func TestSeededTroubleOfGatewaysRedoesNoStep(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(300) {
+		if r := runResumes(seed, tracer()); !r.OK() {
+			t.Fatal(&r)
+		}
+	}
+}
+
+// The gateway has never heard from the holders of that cell.
+func TestAResumeInAnotherCellGivesASilentHolderUpAsSoon(t *testing.T) {
+	s := newCells(t, standbys, func(s *setup) { s.ownHosts, s.cost = true, 100*time.Microsecond })
+	c := s.streamingVia(s.gatewaysOf(1)[0], 100)
+	lost := s.holdersOf(c)
+	c.stream, c.via = nil, s.gatewaysOf(3)[0]
+	for _, p := range s.gatewaysOf(1) {
+		s.kill(p)
+	}
+	for _, p := range lost {
+		s.crash(p, betweenTurns, true, true)
+	}
+	c.connect()
+	since := s.next(record.Began, 0).At
+	s.awaitTokens(c, 1)
+	measured(t, "the next token came %v after a gateway had taken the resume", s.now-since)
+	s.expect(s.now-since < 500*time.Millisecond, "want under 500 ms")
+	s.finish()
+}
+
+// Witnesses reach that holder, so its verdict would take 1.7 s.
+func TestOnlyAResumeThatMissesItsStateWaitsForAnOverdueHolder(t *testing.T) {
+	t.Parallel()
+	for _, state := range []string{"in place", "lost", "moved there"} {
+		s := newScript(t, replicas(4), func(s *setup) { s.cost = 100 * time.Microsecond })
+		c, other := s.streaming(20), s.streaming(20)
+		s.runFor(2 * time.Second)
+		last := s.at(c, 2)
+		late := s.pick(func(p *process) bool { return p.info.Stage == 2 && p != last && p != s.at(other, 2) })
+		s.hangUpInAStep(c)
+		s.runFor(20 * time.Millisecond)
+		switch state {
+		case "lost":
+			s.kill(last)
+		case "moved there":
+			c.misname(late)
+			late = last
+		}
+		s.after(time.Second, s.part(s.gateway(), []*process{late}))
+		since := s.now
+		c.connect()
+		s.awaitTokens(c, 1)
+		measured(t, "with its state %s, the next token took %v", state, s.now-since)
+		if late == last {
+			s.expectNoStepAgain(c, state)
+		} else {
+			s.expect(s.now-since < 300*time.Millisecond, "want about one permit")
+			s.finish()
+		}
+	}
+}
+
+// The directory goes just after the stage has claimed its name, so the stage never gets a jury.
+func TestAStageHandsItsWorkOverBeforeItsLeaseRunsOut(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*setup){"no standbys": func(*setup) {}, "standbys": standbys} {
+		s := newScript(t, replicas(2), threeGateways, change, func(s *setup) { s.stages = 1 })
+		s.seatJuries()
+		newcomer := s.startStage(2, 0, "", false)
+		newcomer.losesChanges, newcomer.missesAnswers = true, true
+		s.runFor(100 * time.Millisecond)
+		s.after(10*time.Second, s.directory.outage())
+		for range 12 {
+			s.request(20, 400)
+		}
+		s.runFor(500 * time.Millisecond)
+		s.expect(newcomer.holder.Live() > 0, "the newcomer has no work")
+		s.awaitClients()
+		newcomer.losesChanges, newcomer.missesAnswers = false, false
+		measured(t, "%s: a stream waited %v", name, longestWait(s.clients))
+		s.expect(longestWait(s.clients) < 500*time.Millisecond, "want under 500 ms")
+		s.finishSmoothly()
+	}
+}
+
+// The gateway cannot see the exit, and witnesses do not reach that process.
+func TestAnExitBehindACutLinkCostsItsNeighboursNoWork(t *testing.T) {
+	t.Parallel()
+	for stage := range 3 {
+		s := newScript(t, func(s *setup) { s.ownHosts = true })
+		c := s.streaming(20)
+		machine := s.holdersOf(c)
+		s.after(time.Second, s.part(s.gateway(), machine))
+		s.kill(machine[stage])
+		s.finish()
+		lost := s.gateway().owner.Stats().Evictions
+		s.expect(lost == 1, "measured: %d stages lost their work with stage %d", lost, stage)
+	}
+}
+
+// Nothing but the search makes the gateway miss that holder, and the directory is slow to drop it.
+func TestASearchForMovedStateHasASilentHolderJudged(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, func(s *setup) { s.cost, s.lease = 100*time.Microsecond, longLease })
+	c := s.streaming(20)
+	last := s.at(c, 2)
+	c.hangUp(0)
+	s.runFor(100 * time.Millisecond)
+	s.crash(last, betweenTurns, true, true)
+	c.misname(s.pick(func(p *process) bool { return p.info.Stage == 2 }))
+	since := s.now
+	c.connect()
+	s.awaitTokens(c, 1)
+	measured(t, "the next token took %v", s.now-since)
+	s.expect(s.now-since < 400*time.Millisecond, "want under 400 ms")
+	s.finish()
 }
