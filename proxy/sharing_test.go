@@ -25,6 +25,7 @@ type direct struct {
 
 	mu      sync.Mutex
 	sockets []*net.TCPConn
+	billed  map[string]bool // by id
 }
 
 func newDirect(t *testing.T, stepDelay time.Duration, keys ...string) *direct {
@@ -36,17 +37,25 @@ func newDirect(t *testing.T, stepDelay time.Duration, keys ...string) *direct {
 	stage, err := baton.StartStage(t.Context(), baton.StageConfig{Node: node, Model: m, Replica: baton.AnyFree})
 	must(t, err)
 	t.Cleanup(stage.Close)
-	d := &direct{}
+	d := &direct{billed: map[string]bool{}}
 	d.gateway, err = baton.StartGateway(t.Context(), baton.GatewayConfig{Node: node, Model: m, Index: baton.AnyFree})
 	must(t, err)
 	t.Cleanup(d.gateway.Close)
 	await(t, "a gateway", func() bool { return d.gateway.Ready() == nil })
 	d.Listener, err = net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	d.server, d.url = openai.NewServer(openai.Config{Gateway: d.gateway, Tokenizer: m, APIKeys: keys, Logger: quiet}), "http://"+d.Addr().String()
+	d.server = openai.NewServer(openai.Config{Gateway: d.gateway, Tokenizer: m, APIKeys: keys, Logger: quiet, Meter: d.meter})
+	d.url = "http://" + d.Addr().String()
 	go func() { _ = d.server.Serve(d) }()
 	t.Cleanup(func() { _ = d.server.Shutdown(t.Context()) })
 	return d
+}
+
+func (d *direct) meter(read func() openai.Usage) func(openai.Outcome) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.billed[read().ID] = true
+	return func(openai.Outcome) {}
 }
 
 func (d *direct) Accept() (net.Conn, error) {
