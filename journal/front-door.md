@@ -14,7 +14,7 @@ These are from `bench/front-door.sh` on a quiet machine with 32 AMD EPYC cores, 
 | 3,000 at 23 | 62, 63, 61 | 35, 40, 35 | 4.2, 4.4, 4.1 | 3.9, 4.3, 3.9 |
 | 200 at 185 | 67, 73, 60 | 46, 41, 40 | 1.4, 1.5, 1.2 | 1.6, 1.4, 1.3 |
 
-The proxy now takes about 19 µs, of which nearly half is the write to the client. The gateways take 16 to 24, mostly for their links, their policy and wake-ups. The change added about 1,000 lines, and deleted few.
+The proxy now takes about 19 µs, of which nearly half is the write to the client. The gateways take 16 to 24, mostly for their links, their policy and wake-ups. The change added about 1,100 lines, and deleted few.
 
 ## What carries the streams
 
@@ -72,4 +72,4 @@ These had 600 streams, and the fault was between the proxy and the gateways.
 
 A shared connection may also die silently while the pulse lives. So one that has lost a request to silence takes no more.
 
-Two things had to change with it. The gateway's throttle took any resent packet between a stream's two writes for a full network, which on a shared socket would nearly always be true. It now asks whether a queue has formed. And the first version closed a stream when its request's context ended, which raced with net/http and hid why the request had been given up.
+Two things had to change with it. The gateway's throttle took any resent packet between a stream's two writes for a full network, and on a shared socket that would count every other stream's losses. It now asks whether a queue has formed. And the first version closed a stream when its request's context ended, which raced with net/http and hid why the request had been given up.
