@@ -243,11 +243,7 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, body []byte) erro
 	}
 	if c == nil {
 		// It starts no generation. If it is a bad request, the gateway knows best what to say.
-		reply, err := s.gateways.Ask(r.Context(), request)
-		if err == nil {
-			writeReply(w, reply)
-		}
-		return err
+		return s.pass(r.Context(), w, request)
 	}
 	if c.stream && !r.ProtoAtLeast(1, 1) {
 		w.Header().Set("Upgrade", "HTTP/1.1")

@@ -10,7 +10,7 @@ import (
 	"sync"
 )
 
-// maxReplyBytes bounds an answer that is not a stream.
+// maxReplyBytes bounds an answer that is read whole.
 const maxReplyBytes = 1 << 20
 
 // Request is an HTTP request that may be sent to several gateways in turn.
@@ -42,6 +42,19 @@ func (p *Pool) Ask(ctx context.Context, request Request) (*Reply, error) {
 	w := p.acquire()
 	defer p.release()
 	return w.newSearch(&request, nil).ask(ctx)
+}
+
+// Fetch is [Pool.Ask] for an answer of any size, which it gives to read as it arrives.
+func (p *Pool) Fetch(ctx context.Context, request Request, read func(http.Header, io.Reader)) error {
+	w := p.acquire()
+	defer p.release()
+	c, err := w.newSearch(&request, nil).send(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.close()
+	read(c.reply.Header, c)
+	return nil
 }
 
 // AskEach asks one gateway of each model, and every gateway whose model is unknown. Each place in the
