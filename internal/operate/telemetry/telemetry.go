@@ -47,6 +47,11 @@ func Start(ctx context.Context, logger *slog.Logger) (*Exporter, error) {
 	if parsed, err := url.Parse(strings.TrimSpace(endpoint())); endpoint() != "" && (err != nil || parsed.Host == "") {
 		return nil, fmt.Errorf("the OTLP endpoint %q is not a URL, such as http://collector:4318", endpoint())
 	}
+	for _, name := range []string{"OTEL_BSP_MAX_QUEUE_SIZE", "OTEL_BSP_MAX_EXPORT_BATCH_SIZE"} {
+		if size := os.Getenv(name); strings.HasPrefix(size, "-") { // the SDK would panic
+			return nil, fmt.Errorf("%s is %s, and cannot be negative", name, size)
+		}
+	}
 	otel.SetErrorHandler(otel.ErrorHandlerFunc(func(err error) { logger.Warn("OpenTelemetry reports an error", "error", err) }))
 	exporter, err := autoexport.NewSpanExporter(ctx)
 	if err != nil {
