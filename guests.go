@@ -34,7 +34,7 @@ func (s *Stage) acceptInvitation(config StageConfig, info roster.Info, argument 
 		return nil, err
 	}
 	host := invitation.From
-	s.readiness.SetHost(directory.Record{Name: host.Name, Address: host.Address, Instance: host.Instance})
+	s.readiness.AddHost(directory.Record{Name: host.Name, Address: host.Address, Instance: host.Instance})
 	p.SetVisiting()
 	return json.Marshal(guest)
 }

@@ -8,6 +8,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +30,8 @@ const (
 	probePatience = 500 * time.Millisecond
 	// approvalLife spares the gateways a connection for every probe of every stage.
 	approvalLife = 5 * time.Second
+	// maxHosts is how many gateways a guest asks at most.
+	maxHosts = 64
 )
 
 // Probe is what the gateways last said of a stage. Their silence or absence changes nothing, so
@@ -35,16 +39,29 @@ const (
 type Probe struct {
 	// verdict is nil until there is one. It points to nil if a gateway can use the stage, or the cluster had none.
 	verdict atomic.Pointer[error]
-	// host is the last gateway to have invited the stage as a guest.
-	host atomic.Pointer[directory.Record]
+
+	mu    sync.Mutex
+	hosts []directory.Record // see AddHost
 
 	refreshing singleflight.Group // guards the rest
 	approver   directory.Record
 	approvedAt time.Time
 }
 
-// SetHost names the gateway to ask while the stage is a guest.
-func (r *Probe) SetHost(gateway directory.Record) { r.host.Store(&gateway) }
+// AddHost names a gateway to ask while the stage is a guest. One is not enough, since a gateway
+// of another cell may invite the stage and then have no use for it.
+func (r *Probe) AddHost(gateway directory.Record) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	others := slices.DeleteFunc(r.hosts, func(host directory.Record) bool { return host.Address == gateway.Address })
+	r.hosts = slices.Insert(others[:min(len(others), maxHosts-1)], 0, gateway)
+}
+
+func (r *Probe) latestHosts() []directory.Record {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.hosts)
+}
 
 // Check returns why the stage is not usable, or nil.
 func (r *Probe) Check(p *process.Process) error {
@@ -69,8 +86,8 @@ func (r *Probe) refresh(p *process.Process) error {
 		return nil
 	}
 	r.approver = directory.Record{}
-	if host := r.host.Load(); host != nil && p.Node.Visits() {
-		return r.ask(p, []directory.Record{*host})
+	if hosts := r.latestHosts(); len(hosts) > 0 && p.Node.Visits() {
+		return r.ask(p, hosts)
 	}
 	own, others, err := listGateways(p)
 	switch {
