@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/base/pace"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -36,6 +37,25 @@ func TestCopiesLeaveTheCableToTokens(t *testing.T) {
 	}
 	if mean > limit {
 		t.Errorf("the worst extra wait was %v on average, want at most %v", mean, limit)
+	}
+}
+
+// The sender always has more. Pausing at long queues would by itself keep this one near 20 ms.
+func TestPacedCopiesKeepACablesQueueShort(t *testing.T) {
+	const piece, runTime = 64 << 10, 10 * time.Second
+	line, rate := cable{bytesPerSecond: 40e6}, pace.Rate{Produced: 1e9}
+	var queued time.Duration
+	pieces := 0
+	for now := time.Second; now < time.Second+runTime; now = max(now, rate.FreeAt(pace.Sending)) {
+		wait, _ := line.queue(piece, now)
+		rate.Spend(pace.Sending, piece, 0, now)
+		rate.Observe(wait, 0, now)
+		queued, pieces = queued+wait, pieces+1
+	}
+	mean, busy := queued/time.Duration(pieces), line.timeFor(pieces*piece)
+	measured(t, "a piece queued for %v on average, and the cable was busy for %v", mean, busy)
+	if mean > 8*time.Millisecond || busy < runTime/2 {
+		t.Error("want at most 8 ms, and half of the cable")
 	}
 }
 

@@ -47,7 +47,7 @@ var copiesMutants = []policyMutant{
 	{"copy rate", "TestCopiesLeaveTheCableToTokens", []patch{
 		{"base/pace/rate.go", "{ return r.freeAt[lane] }", "{ return 0 }"},
 	}},
-	{"delay feedback", "TestCopiesLeaveTheCableToTokens", []patch{
+	{"delay feedback", "TestPacedCopiesKeepACablesQueueShort", []patch{
 		{"base/pace/rate.go", "r.late++", ""},
 	}},
 	{"flight", "TestFailingMachineIsLeftWithoutCopying", []patch{
