@@ -25,6 +25,13 @@ var tierNames = map[Tier]string{Batch: "batch", Standard: "standard", Priority: 
 // String returns "batch", "standard" or "priority".
 func (t Tier) String() string { return cmp.Or(tierNames[t], "unknown") }
 
+func (t Tier) unlessStandard() string {
+	if t == Standard {
+		return ""
+	}
+	return t.String()
+}
+
 // Valid reports whether t is one of the three tiers.
 func (t Tier) Valid() bool { return Batch <= t && t <= Priority }
 

@@ -21,6 +21,9 @@ func TestBatchWorkStaysSoThroughARelayAndAHandoff(t *testing.T) {
 	}
 	want, stream := c.want(request), relayed(t, gateways[1], request)
 	wantBatch(stream)
+	if trace, _ := gateways[1].Trace(request.RequestID); trace.Tier != "batch" {
+		t.Errorf("its trace has the tier %q", trace.Tier)
+	}
 	gateways[1].Drain()
 	seen, _ := readToEnd(stream)
 	request.Seen, request.Cursor, request.Tier = seen, string(stream.AppendCursor(nil, len(seen))), baton.Priority

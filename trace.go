@@ -32,8 +32,10 @@ const (
 type Trace struct {
 	ID string `json:"id"`
 	// RequestID and Client are the request's RequestID and ClientName.
-	RequestID    string    `json:"request_id,omitempty"`
-	Client       string    `json:"client,omitempty"`
+	RequestID string `json:"request_id,omitempty"`
+	Client    string `json:"client,omitempty"`
+	// Tier is "priority" or "batch", or empty for the standard one.
+	Tier         string    `json:"tier,omitempty"`
 	Gateway      string    `json:"gateway"`
 	Began        time.Time `json:"began"`
 	Ended        time.Time `json:"ended,omitzero"`
@@ -121,7 +123,7 @@ func (k *sink) trace() Trace {
 	t := Trace{
 		ID: k.story.id.String(), Gateway: k.story.gateway, Began: k.story.began, PromptTokens: k.story.promptTokens,
 		Tokens: k.seen + len(k.tokens), Outcome: "running", Moves: slices.Clone(k.story.moves),
-		RequestID: k.story.requestID, Client: k.story.clientName, Caller: k.story.caller, CachedTokens: k.cached,
+		RequestID: k.story.requestID, Client: k.story.clientName, Tier: k.tier.unlessStandard(), Caller: k.story.caller, CachedTokens: k.cached,
 		Preemptions: slices.Clone(k.story.preemptions),
 		Model:       k.gateway.spec.Name, ModelVersion: k.gateway.fingerprint, Resumes: int(k.cursor.resumes), SeenTokens: k.story.seenTokens,
 	}

@@ -72,6 +72,9 @@ func writeIdentity(b *strings.Builder, trace baton.Trace) {
 	if trace.Client != "" {
 		fmt.Fprintf(b, ", key %q", trace.Client)
 	}
+	if trace.Tier != "" {
+		fmt.Fprintf(b, ", tier %q", trace.Tier)
+	}
 	if trace.CachedTokens > 0 {
 		fmt.Fprintf(b, ", %d prompt tokens found stored", trace.CachedTokens)
 	}

@@ -1,6 +1,7 @@
 package telemetry
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -65,6 +66,7 @@ func describe(t baton.Trace) []attribute.KeyValue {
 		attribute.String("baton.id", t.ID),
 		attribute.String("baton.request_id", t.RequestID),
 		attribute.String("baton.key", valid(t.Client)),
+		attribute.String("baton.tier", cmp.Or(t.Tier, baton.Standard.String())),
 		attribute.String("baton.gateway", t.Gateway),
 		attribute.String("baton.model_version", t.ModelVersion),
 		attribute.String("baton.outcome", t.Outcome),

@@ -24,6 +24,7 @@ type remains struct {
 	hungUp bool
 	// requeuedFrom is the generation whose preemption it follows, or 0.
 	requeuedFrom uint64
+	batch        bool
 	bindings     []relic
 }
 
@@ -44,6 +45,8 @@ type relic struct {
 	handedOver bool
 	// empty means that it was its stage's current binding at the end, and had neither computed nor been given anything.
 	empty bool
+	// evicted means that it was the last current binding of batch work, and its holder gave it up though nothing had failed.
+	evicted bool
 }
 
 // forsaken is as in relic. A holder that has a reason of its own gives a binding up at once, and a call that fails produces nothing.
@@ -57,6 +60,7 @@ func (g *generation) forsaken(b *binding) int32 {
 
 func (c *Checker) remainsOf(g *generation) *remains {
 	r := &remains{id: g.id, began: g.began, last: g.last, brought: g.brought, hungUp: g.ended != never && (g.ending == record.Cancelled || g.ending == record.Completed)}
+	r.batch = g.batch
 	if g.requeued {
 		r.requeuedFrom = g.earlier
 	}
@@ -72,11 +76,14 @@ func (c *Checker) remainsOf(g *generation) *remains {
 		r.bindings = append(r.bindings, relic{
 			stage: b.stage, number: b.number, began: began, freed: b.wasFreed, stepped: b.stepped(), failed: c.failed(g, b), heir: b.heir,
 			forsaken: g.forsaken(b), resume: int32(b.resume), produced: b.reach(record.Produced, never), handedOver: b.after != nil && b.lost == never,
-			empty: b.current != never && b.after == nil && b.lost == never && max(b.reach(record.Produced, never), b.reach(record.Copied, never), b.reach(record.Reused, never)) == 0,
+			evicted: g.batch && b.cause == record.GivenUp && b.reignsLast(),
+			empty:   b.current != never && b.after == nil && b.lost == never && max(b.reach(record.Produced, never), b.reach(record.Copied, never), b.reach(record.Reused, never)) == 0,
 		})
 	}
 	return r
 }
+
+func (b *binding) reignsLast() bool { return b.current != never && b.after == nil }
 
 // free takes a Freed that comes after its generation was judged, and reports whether it knows the binding.
 func (r *remains) free(e *record.Event, now moment) bool {
@@ -195,10 +202,15 @@ func pastRebuild(from int32, b *binding, selves []*remains) int32 {
 
 // dueRebuild is the resume point of an heir that had yet to begin its rebuild when its generation ended, in an earlier
 // generation or since, or 0. It had nothing to take over, and the positions below had to be computed again anyway.
+// So had those that batch work had delivered before its state was taken.
 func dueRebuild(stage int, earlier *remains, selves []*remains) (end int32) {
 	for _, r := range selves {
+		if r.batch && r.requeuedFrom == earlier.id {
+			end = max(end, earlier.accepted)
+		}
 		for _, old := range r.bindings {
-			if r.began >= earlier.began && old.stage == stage && old.empty {
+			stateless := old.empty || old.evicted
+			if r.began >= earlier.began && old.stage == stage && stateless {
 				end = max(end, old.resume)
 			}
 		}

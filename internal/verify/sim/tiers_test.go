@@ -31,6 +31,15 @@ func TestTiersKeepThePromisesThroughFaults(t *testing.T) {
 	}
 }
 
+// In both, a resume lacked a token whose state had been taken, so that its position was due to be rebuilt.
+func TestARebuildOfBatchWorkIsNoRedoneStep(t *testing.T) {
+	for _, seed := range []uint64{4819, 8947} {
+		if r := runInTiers(seed, nil); !r.OK() {
+			t.Error(&r)
+		}
+	}
+}
+
 // fleetShapes are short of one thing each, in three zones.
 var fleetShapes = map[string]func(*workload){
 	"memory": func(*workload) {},
