@@ -145,10 +145,14 @@ func (g *Generation) tellReused() {
 // readable is how much of the history the first stage is sent. After a preemption that is nothing new until
 // every stage has its state again, so the generation can leave at once if one of them has no room.
 func (g *Generation) readable() int {
-	if g.in.Cursor < g.left.passed {
-		return min(g.Offered(), g.left.passed)
+	if g.in.Cursor >= g.left.passed {
+		return g.Offered()
 	}
-	return g.Offered()
+	old := g.left.passed
+	for _, s := range g.slots { // an heir gives nothing before its resume point, which a cached prefix can put further on
+		old = max(old, s.current.resume)
+	}
+	return min(g.Offered(), old)
 }
 
 // PreemptedAt returns the holders that may have stored its state, and their standbys.

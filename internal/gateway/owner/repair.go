@@ -136,6 +136,9 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	o.swapRoles(old, now)
 	o.unbind(old, wire.Unbind{}, now)
 	o.send(b.peer, &order, now)
+	if g.in.Cursor < g.left.passed && order.Resume > g.left.passed { // see readable
+		o.pump(g.slots[0].current)
+	}
 
 	if stage == len(g.slots)-1 {
 		o.readLastStage(g)

@@ -58,9 +58,18 @@ func (s *Gateway) tendBatch(p *place) {
 	switch {
 	case s.outwaitsRoom(p):
 		s.leaveAtOnce(p, p.holder.Reason)
-	case losesWork(p.holder):
+	case losesWork(p.holder) && s.allServe(p.g): // a stage that is handing back may need this one's log for a refill
 		s.moveWithoutCopy(p)
 	}
+}
+
+func (s *Gateway) allServe(g *owner.Generation) bool {
+	for stage := range s.config.Spec.Stages {
+		if !g.Current(stage).Serving() {
+			return false
+		}
+	}
+	return true
 }
 
 // waitsInVain reports whether batch work has come to a full holder, as a resume may. It would displace other batch work there.

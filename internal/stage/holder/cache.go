@@ -43,7 +43,7 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 	if m.Linger {
 		h.expect(b, now)
 	}
-	if b.role == wire.Copying {
+	if b.role == wire.Copying || m.Preempted { // an heir may not have loaded its standby yet
 		h.keepCopy(b, m.Keys, h.keepTime(m), now)
 	}
 	if m.Preempted {
