@@ -333,6 +333,8 @@ type Activate struct {
 	Isolation Isolation
 	// Earlier is as in [Bind]. If the holder has that stream's results beyond Resume, they take the spare's place.
 	Earlier uint64
+	// Waited is as in Bind.
+	Waited time.Duration
 }
 
 func (*Activate) kind() uint8 { return kindActivate }
@@ -343,6 +345,7 @@ func (m *Activate) fields(c *codec.Codec) {
 	m.Source.fields(c)
 	m.Isolation.fields(c)
 	c.Uint64(&m.Earlier)
+	c.Span(&m.Waited)
 }
 
 // Rewire gives a sealed reader its new source.

@@ -3,6 +3,7 @@ package owner
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -153,6 +154,14 @@ func (g *Generation) readable() int {
 		old = max(old, s.current.resume)
 	}
 	return min(g.Offered(), old)
+}
+
+// waitedToReturn is how long a generation that was preempted has made no progress, and 0 for any other.
+func (g *Generation) waitedToReturn(now clock.Time) time.Duration {
+	if g.left.holders == nil {
+		return 0
+	}
+	return now - g.progressAt
 }
 
 // PreemptedAt returns the holders that may have stored its state, and their standbys.

@@ -116,7 +116,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	b.stopCopying()
 	o.startRunning(b, now)
 	order.Binding, order.Source, order.Isolation = b.id, g.upstream(stage), o.config.Policy.Isolation(g, stage)
-	order.Earlier = g.earlier.Generation
+	order.Earlier, order.Waited = g.earlier.Generation, g.waitedToReturn(now)
 	if order.Source.Binding == 0 && b.sealed != nil && b.sealed.Source == b.source {
 		b.paused = &b.sealed.Consumed
 	}

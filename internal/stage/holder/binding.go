@@ -299,6 +299,7 @@ func (h *Holder) activate(spare *binding, m *wire.Activate, now clock.Time) {
 	h.count(b, -1, now)
 	b.putOff = b.putOff || b.offered && b.role == wire.Rebuilding // a spare's place in line is behind every stream's rebuild
 	b.role, b.readyAt, b.cold = wire.Current, -1, false
+	b.service.waitedBefore = m.Waited
 	h.settleSpent(b)
 	b.urgent = b.known > b.prompt // the rest of a new prompt waits in line with the others, but not that of a stream's history
 	b.resume, b.consumed = max(m.Resume, m.Consumed.Length, b.in.Cursor), m.Consumed

@@ -95,7 +95,7 @@ func (b *binding) idleSince() clock.Time { return max(b.service.lastAt, b.workSi
 
 // waited is how long a binding's generation has made no progress, as far as the holder knows.
 func (b *binding) waited(now clock.Time) time.Duration {
-	if b.returns() {
+	if b.returns() || b.service.waitedBefore > 0 && b.log.Len() < b.resume {
 		return now - b.workSince + b.service.waitedBefore
 	}
 	return now - b.idleSince()
