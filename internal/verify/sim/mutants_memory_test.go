@@ -64,6 +64,12 @@ var memoryMutants = []policyMutant{
 	{"a saved prefill is no cached prefix", "TestAPreemptedStreamDoesNotWaitForALongPrefill", []patch{
 		{"gateway/owner/preemption.go", " && g.left.passed == 0", ""},
 	}},
+	{"a preempted heir keeps its standby", "TestAnHeirWithNoRoomKeepsItsStateAndItsPlace", []patch{
+		{"stage/holder/cache.go", "wire.Copying || m.Preempted", "wire.Copying"},
+	}},
+	{"a wait goes on at an heir", "TestAnHeirWithNoRoomKeepsItsStateAndItsPlace", []patch{
+		{"stage/holder/binding.go", "b.service.waitedBefore = m.Waited", ""},
+	}},
 	{"in line at every stage", "TestOverfilledFleetsKeepThePromise", []patch{
 		{"stage/holder/preemption.go", "if !b.queued {", "if false {"},
 	}},

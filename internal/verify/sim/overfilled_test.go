@@ -48,7 +48,17 @@ func overfilled(t *testing.T, seed uint64) *script {
 
 func TestOverfilledFleetsKeepThePromise(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 10, 11, 22, 24, 25, 38, 39, 50, 59, 61, 91, 162, 1019, 1039} { // those from 22 on catch mutants
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 10, 11, 22, 24, 25, 38, 39, 42, 50, 58, 59, 61, 91, 162, 207, 527, 1019, 1039} { // those from 22 on catch mutants
+		if err := overfilled(t, seed).lateStreams(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// In each, a stage is lost while a stream's standby is on the disk, and the heir has no room for it.
+func TestAnHeirWithNoRoomKeepsItsStateAndItsPlace(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{122, 129, 130, 341} {
 		if err := overfilled(t, seed).lateStreams(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
@@ -56,7 +66,7 @@ func TestOverfilledFleetsKeepThePromise(t *testing.T) {
 }
 
 // In the first, three streams share the room of one, and a prefill has run seconds ahead of the stage that is full.
-// In the second, a full holder has just dropped a standby.
+// In the second, an heir takes the memory of a stream that has just returned.
 func TestKnownALossInAnOverfilledFleetCanCostOverFiveSeconds(t *testing.T) {
 	t.Parallel()
 	var verdict error

@@ -31,11 +31,21 @@ func TestTiersKeepThePromisesThroughFaults(t *testing.T) {
 	}
 }
 
-// In both, a resume lacked a token whose state had been taken, so that its position was due to be rebuilt.
-func TestARebuildOfBatchWorkIsNoRedoneStep(t *testing.T) {
-	for _, seed := range []uint64{4819, 8947} {
+func TestSeedsInTiersThatOnceFailed(t *testing.T) {
+	t.Parallel()
+	for seed, bug := range map[uint64]string{
+		1187:  "a copy of batch work evicted itself",
+		1885:  "batch work that had been handed off was asked to leave",
+		2963:  "outputs that a rebuild was reading again kept a higher tier from memory",
+		4819:  "a rebuild after a preemption was counted as a redone step",
+		8947:  "a rebuild after an eviction was counted as a redone step",
+		6438:  "batch work waited for the memory of its own spare",
+		7619:  "a priority stream starved a standard one",
+		22037: "a stage moved while the next needed its log",
+		25912: "a returning stream was sent less than its heir had to rebuild",
+	} {
 		if r := runInTiers(seed, nil); !r.OK() {
-			t.Error(&r)
+			t.Errorf("%s:\n%v", bug, &r)
 		}
 	}
 }
@@ -68,7 +78,7 @@ func withBatchFlood(file *workload) *workload {
 	return file
 }
 func TestBatchWorkInTheKeptRoomAddsNothingToAZonesLoss(t *testing.T) {
-	for _, shape := range []string{"memory", "engines"} {
+	for _, shape := range []string{"memory", "engines", "large logs"} { // the others vary too much to be judged by one run
 		t.Run(shape, func(t *testing.T) {
 			t.Parallel()
 			lose := func(file *workload) *replay {
