@@ -13,6 +13,10 @@ import (
 // gateway it waits at. The rest lets the higher tiers grow without preempting any.
 const batchFill, returningFill = 0.88, 0.94
 
+// hangUpTime is how long a gateway may take to learn that a client has resumed elsewhere. Holders that the
+// resume asked refuse the old stream meanwhile, but one that has joined since would run its steps.
+const hangUpTime = 2 * time.Second
+
 var idleLimit = &limit{cause: "has no room to spare for batch work", lasts: time.Second}
 
 // allLive is Live with batch work.
@@ -41,6 +45,8 @@ func (f *Fleet) admitsBatch(h *Holder, request *Request, positions int, now cloc
 	}
 	wait := max(drained(h, r.Backlog+r.Batch.Backlog, now), f.unmeasuredWait(h, allLive(h), positions))
 	switch {
+	case request.Returns && now-h.ServingSince < hangUpTime:
+		return idleLimit
 	case !f.extrasFit(h, request):
 		return extrasLimit(request)
 	case allLive(h) == 0 && HasRoom(h, f.Bytes(h.Stage, request)+r.Loaded): // so that any size gets in

@@ -74,7 +74,7 @@ var memoryMutants = []policyMutant{
 		{"stage/holder/preemption.go", "if !b.queued {", "if false {"},
 	}},
 	{"no step until all stages are back", "TestGenerationsThatDoNotFitKeepThePromise", []patch{
-		{"gateway/owner/preemption.go", "if g.in.Cursor < g.left.passed {", "if false {"},
+		{"gateway/owner/preemption.go", "if g.in.Cursor >= g.left.passed {", "if true {"},
 	}},
 	{"small streams stop passing a large one", "TestSmallRequestsDoNotKeepPassingALargeOne", []patch{
 		{"stage/holder/preemption.go", "m.overdue == nil &&", "false &&"},

@@ -7,6 +7,9 @@ var tiersMutants = []policyMutant{
 	{"unused claims are lent", "TestUnsentBatchOutputsBlockNoStandardRequest", []patch{
 		{"stage/holder/memory.go", "h.lendUnused(bytes, now)", ""},
 	}},
+	{"no return to a newcomer", "TestAWaitingStreamDoesNotRunBesideItsResumeOnNewHolders", []patch{
+		{"gateway/placement/batch.go", "now-h.ServingSince < hangUpTime", "false"},
+	}},
 	{"batch work goes last", "TestBatchWorkDelaysNoFirstTokenAndIsNotScaledOn", []patch{
 		{"stage/schedule/schedule.go", "b.Tier() == wire.Batch", "false"},
 	}},

@@ -186,6 +186,20 @@ func TestPreemptedBatchWorkGoesOnMinutesLater(t *testing.T) {
 	}
 }
 
+func TestAWaitingStreamDoesNotRunBesideItsResumeOnNewHolders(t *testing.T) {
+	s, job := crowdedOut(t, 20)
+	s.runFor(10 * time.Second)
+	job.hangUp(1900 * time.Millisecond)
+	job.connect()
+	s.runFor(100 * time.Millisecond)
+	for stage := range s.stages {
+		s.startStage(1, stage, "", false)
+	}
+	figures := s.verdict()
+	measured(t, "%d steps were redone", figures.RedoneSteps)
+	s.expect(figures.RedoneSteps == 0 && job.err == nil, "it ended with %v", job.err)
+}
+
 func TestBatchWorkFailsAfterTenMinutesWithoutProgress(t *testing.T) {
 	t.Parallel()
 	s, job := crowdedOut(t, 420)
