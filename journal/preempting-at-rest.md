@@ -79,3 +79,18 @@ The time that a dear victim got for a move no longer gained anything, and was de
 ## Refusals in `dense`
 
 The replay refuses 389 requests, where 4184008 refused 126. Of those, 233 are for the room that is kept for a loss, and all follow the freeze at 85 s. None of them lacked room itself. The freeze causes a few refusals, so admission keeps its tenth for an overload, now of what a loss would leave. The workload needs 90 to 95% of that, so the overload lasts. It then runs 471 to 486 streams of 500, which is within the eighth that eight machines may lose.
+
+## An heir with no room
+
+Two more causes of `preempted-stream-waits` were found later. Each row adds one change, and has the 200 seeds from 0 to 399 of `overfilled` that lose a stage.
+
+| Change | Runs over 5 s | Worst wait |
+| --- | --: | --: |
+| None | 15 | 14.5 s |
+| An heir that is preempted before it has loaded its standby keeps those chunks | 13 | 6.4 s |
+| `Activate` says how long a returning stream has waited, so its heir does not begin to count again | 9 | 6.4 s |
+| Not kept: others make way after 3 s, in place of 4. All streams then took 16% longer | 7 | 5.8 s |
+
+Saving an heir that had yet to match its checksum changed nothing. Seeds 5000 to 5399 did not guide the work. Nine of their 200 waited over 5 s, and one 11.0 s. Those were not traced.
+
+No policy can end the issue for every overfilled fleet. If n streams share the room of one, some stream waits for n - 1 loads from the disk, or for as many rebuilds with no disk. Nothing bounds n but admission by `max_tokens`, which [refused far too much](preemption.md). These runs skip admission. Their waits are still above that floor, so they could be shortened further.

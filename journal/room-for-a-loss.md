@@ -45,6 +45,8 @@ Three holders with room for 2, 5 or 30 requests each get bursts at every gateway
 
 Holders also tell every gateway when an eighth of their memory has gone. That was not measured by itself. Each gateway can still give the last place away at the same moment. Only a round trip before each acceptance would end that.
 
+No rule that answers at once can. A gateway that sees one free place must give it away, or a fleet with one place would serve nothing. It sees the same whether or not another gateway is doing so at that moment. Giving each gateway the last place in turn, or asking one holder for it, would work. Either makes requests wait whenever a stage has fewer free places than there are gateways, and adds a timer. Neither was built, so `burst-overbooks-survivors` stays. In a later trial, eight gateways put 5 to 8 streams on three holders whose survivors held 4. After a kill, none of 60 seeds failed a request, and two waited over 5 s, at worst 7.8 s.
+
 ## The figure to scale on
 
 It multiplied the running generations by offered over accepted requests. That rose without bound when nothing was accepted, and fell to nothing when no holder could tell a cost. It now goes by arrivals times their usual length, at the last costs that were known. It stays within a tenth through an outage of the directory, of a zone or of all stages.

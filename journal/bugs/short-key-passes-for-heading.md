@@ -18,3 +18,5 @@
 | 12 bits | 2 | 3,481 |
 
 A heading that opens the gateway is worse than a key that is refused and logged, so the rule was not kept. None can be exact: `StandardGCPK8sUK` is a heading, and also the base64 of 12 bytes.
+
+**Why no fix can exist.** Every word of 16 letters and digits is the base64 of some 12 bytes. So two users can write the same file, one meaning a heading and the other a key. A gateway can do three things with that line. Taking it opens the first user's gateway to a word that can be guessed. Refusing the file stops a file that 4184008 documents as valid, and that must go on opening. Skipping it is this issue. Only more input can tell the two users apart, and `name=`, `weight=` or `tier=` is that input.

@@ -171,7 +171,7 @@ func crowdedOut(t *testing.T, tokens int) (*script, *client) {
 
 func TestPreemptedBatchWorkGoesOnMinutesLater(t *testing.T) {
 	for name, meanwhile := range map[string]func(*script, *client){
-		"at its gateway":      func(*script, *client) {},
+		"in peace":            func(*script, *client) {},
 		"after a resume":      func(_ *script, job *client) { job.resume() },
 		"after a stage moves": func(s *script, job *client) { move(s.world, s.at(job, 0)) },
 	} {
@@ -187,8 +187,12 @@ func TestPreemptedBatchWorkGoesOnMinutesLater(t *testing.T) {
 }
 
 func TestAWaitingStreamDoesNotRunBesideItsResumeOnNewHolders(t *testing.T) {
-	s, job := crowdedOut(t, 20)
-	s.runFor(10 * time.Second)
+	s := newScript(t, roomFor(1, 2000))
+	s.ofTier(wire.Standard, 1400, 200)
+	job := s.unrefused(0, 1200, 100)
+	job.request.Tier = wire.Batch
+	s.runFor(time.Second)
+	s.expect(!job.stream.generation.Routed(), "it does not wait at its gateway")
 	job.hangUp(1900 * time.Millisecond)
 	job.connect()
 	s.runFor(100 * time.Millisecond)
