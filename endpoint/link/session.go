@@ -20,39 +20,40 @@ type Session struct {
 	peer   Peer // who the other side last said that it is
 	juror  directory.Juror
 
-	conn       ConnID // 0 if there is none
-	rival      ConnID // see TryNewConnection
-	greetedOn  ConnID // the last to carry our hello
-	up         bool   // the greetings are done
-	regreeting bool   // we hung up to greet under a new name
-	everUp     bool
-	attempt    uint32
-	connAt     clock.Time // when conn was made, or lost
-	brokenAt   clock.Time // when the network last ended one
-	failures   int        // connections since a frame last arrived
-	hungUpAt   clock.Time // when conn was last given up for a stall, or 0
-	lastStall  time.Duration
-	vouch      bool
-	watch      ConnID
-	exitedAt   clock.Time // when the watch saw the peer end, or 0
-	users      int
-	patient    bool // see Persist
-	usedAt     clock.Time
-	closed     bool
-	removed    bool
-	dirty      bool
-	postponed  bool
-	out        outbox
-	burst      burst
-	flight     flight
-	sent       uint64 // the last frame put on conn
-	spokeAt    clock.Time
-	ackedAt    clock.Time
-	waitingAt  clock.Time // since when the outbox has had no acknowledgement
+	conn      ConnID     // 0 if there is none
+	rival     ConnID     // see TryNewConnection
+	rivalFrom clock.Time // the earliest for a stall
+	greetedOn ConnID     // the last to carry our hello
+	up        bool       // the greetings are done
+	everUp    bool
+	attempt   uint32
+	connAt    clock.Time    // when conn was made, or lost
+	brokenAt  clock.Time    // when the network last ended one
+	failures  int           // connections since a frame last arrived
+	lastStall time.Duration // for which conn was last given up
+	vouch     bool
+	watch     ConnID
+	exitedAt  clock.Time // when the watch saw the peer end, or 0
+	users     int
+	patient   bool // see Persist
+	usedAt    clock.Time
+	closed    bool
+	retired   bool // see PeerRetired
+	removed   bool
+	dirty     bool
+	postponed bool
+	out       outbox
+	burst     burst
+	flight    flight
+	sent      uint64 // the last frame put on conn
+	spokeAt   clock.Time
+	ackedAt   clock.Time
+	waitingAt clock.Time // since when the outbox has had no acknowledgement
 
 	received    uint64
 	unacked     int // bytes received since the last frame that we sent
 	unackedAt   clock.Time
+	speaksBy    clock.Time // see WillSend
 	owesAck     bool
 	heardAt     clock.Time
 	lapsedAt    clock.Time // since when frames have shown that the peer has no lease, or 0
@@ -115,6 +116,11 @@ func (s *Session) acknowledge() {
 	s.touch()
 }
 
+// WillSend says that a message will be sent by some time, so that acknowledgements can wait for it. It must be well within a second.
+func (s *Session) WillSend(by clock.Time) { s.speaksBy = by }
+
+func (s *Session) ackIsDue(now clock.Time) bool { return now >= max(s.unackedAt+ackDelay, s.speaksBy) }
+
 // probe sends a frame, and sees to it that one awaits an acknowledgement. That is how a dialer that
 // only reads finds out that its connection is broken, or that nothing gets through.
 func (s *Session) probe() {
@@ -149,8 +155,8 @@ func (s *Session) Greeted() bool { return s.everUp }
 // Ended reports whether either side has closed the session.
 func (s *Session) Ended() bool { return s.closed }
 
-// Connected reports whether the session has a connection, or lacks one only because of our new name.
-func (s *Session) Connected() bool { return s.up || s.regreeting }
+// Connected reports whether the session has a connection.
+func (s *Session) Connected() bool { return s.up }
 
 // HungUp reports whether the peer's connection has ended since it last spoke, as a frozen peer's does not.
 func (s *Session) HungUp() bool { return s.brokenAt >= s.heardAt }
@@ -244,7 +250,9 @@ func (s *Session) Close() {
 		return
 	}
 	s.out.closeFrame()
-	s.out.reserve(frameBye, 0)
+	if s.out.reserve(frameBye, 0); s.table.retired {
+		s.out.reserve(frameBye, 1)[0] = 1
+	}
 	s.touch()
 	s.closed, s.held, s.wantsProof = true, nil, false
 	s.table.uncache(s)

@@ -34,10 +34,10 @@ const (
 )
 
 type scheduler struct {
-	holder        *holder.Holder
-	spec          model.Spec
-	limits        model.Limits // with no zeroes
-	stage, window int
+	holder *holder.Holder
+	spec   model.Spec
+	limits model.Limits // with no zeroes
+	stage  int
 	// stepBytes and copyBytes are the size of a position in a call and in a transfer.
 	stepBytes, copyBytes int
 
@@ -73,6 +73,7 @@ type job struct {
 	lane                         pace.Lane // of a background job
 
 	transfers, transferred int
+	unsent                 int // positions of those that go out later, in pieces
 	transferTime           time.Duration
 	transferCost           *costModel // nil if they are not all of one kind
 }
@@ -81,7 +82,7 @@ type job struct {
 func New(h *holder.Holder) holder.Scheduler {
 	c := h.Config()
 	return &scheduler{
-		holder: h, spec: c.Spec, stage: c.Stage, limits: c.Limits, window: c.Window, lag: pace.Standing{Period: 250 * time.Millisecond},
+		holder: h, spec: c.Spec, stage: c.Stage, limits: c.Limits, lag: pace.Standing{Period: 250 * time.Millisecond},
 		stepBytes: max(c.Spec.InBytes(c.Stage), c.Spec.OutBytes(c.Stage)), copyBytes: wire.CopyBytes(c.Spec, c.Stage),
 	}
 }
@@ -132,7 +133,7 @@ func (s *scheduler) needsOwnJob(now clock.Time) bool {
 }
 
 func (s *scheduler) Deadline(now clock.Time) clock.Time {
-	deadline := min(s.grantAt(), s.unpauseAt())
+	deadline := min(s.grantAt(), s.pieceAt(), s.unpauseAt())
 	for _, at := range [...]clock.Time{s.backgroundAt(), s.promptsAt(), s.batch.readyAt()} {
 		if at > now {
 			deadline = min(at, deadline)

@@ -156,6 +156,7 @@ func (s *registry) changed() {
 // view is what a gateway has been told of the directory.
 type view struct {
 	told    map[string]lease
+	seen    bool // at least once
 	pending bool
 	stale   int // faults that hold its watch up
 }
@@ -179,6 +180,7 @@ func (p *process) readView(delay time.Duration) {
 		changes := p.view.update(&w.directory)
 		readAt, version := w.now, w.directory.changes
 		p.turn(func(now clock.Time) {
+			p.view.seen = true
 			p.court.Observe(changes, now)
 			if p.view.pending = false; w.now > readAt && (p.host == nil || w.directory.changes > version) {
 				p.refreshView() // more may have changed during a pause, or the wait for a core
@@ -201,6 +203,9 @@ func (v *view) update(s *registry) []directory.Change {
 			changes = append(changes, directory.Change{Record: l.Record, Gone: l.mark != nil, Mark: l.mark})
 			v.told[name] = *l
 		}
+	}
+	if len(changes) > 0 && changes[0].Forgotten { // a real watch reports those last
+		slices.Reverse(changes)
 	}
 	return changes
 }
