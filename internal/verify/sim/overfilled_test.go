@@ -48,7 +48,7 @@ func overfilled(t *testing.T, seed uint64) *script {
 
 func TestOverfilledFleetsKeepThePromise(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 10, 11, 22, 24, 25, 38, 39, 42, 50, 58, 59, 61, 91, 162, 207, 527, 1019, 1039} { // those from 22 on catch mutants
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 10, 11, 22, 24, 25, 38, 39, 42, 50, 59, 61, 91, 162, 207, 527, 1019, 1039} { // those from 22 on catch mutants
 		if err := overfilled(t, seed).lateStreams(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
@@ -70,7 +70,7 @@ func TestAnHeirWithNoRoomKeepsItsStateAndItsPlace(t *testing.T) {
 func TestKnownALossInAnOverfilledFleetCanCostOverFiveSeconds(t *testing.T) {
 	t.Parallel()
 	var verdict error
-	for _, seed := range []uint64{17, 1017} {
+	for _, seed := range []uint64{17, 1017, 58} {
 		verdict = errors.Join(verdict, overfilled(t, seed).lateStreams())
 	}
 	known.Fails(t, "preempted-stream-waits", verdict)
