@@ -81,7 +81,6 @@ func (h *Holder) evictBatch(bytes int64, now clock.Time) {
 			h.handBack(b, now)
 		}
 		if h.free() < bytes && !b.dropped {
-			h.forgetLeftLog(b)
 			h.forgetPassedLog(b)
 		}
 	}
