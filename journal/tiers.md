@@ -53,11 +53,14 @@ With no tiers in use, 1,200 seeds gave the same records as before.
 - Batch work could drop no standby, so it waited for ever behind its own spare.
 - A stream that waits at its gateway has no binding that a resume could cut. Holders that the resume has asked refuse it later, but one that had just joined ran it beside its resume. It now returns to no holder younger than 2 s.
 - A returning stream of any tier was sent too few positions for an heir that had found a longer cached prefix, and stalled.
+- Eviction forgot every output that had been sent. An evicted reader drops its inputs, so the outside check saw a healthy stage compute one again. It now keeps those that have not passed every stage. The simulator cannot see this, since it counts an accepted input as delivered.
 - The checker counted a resume's step as redone where eviction or preemption had made that position due for a rebuild anyway.
 
 ## Limits
 
 - Batch work that is evicted between two stages holds up the first one's drain until the second has room.
+- If two neighbouring stages are evicted, the first one's rebuild can cover outputs that the second had accepted and not used. That adds no position, since the state had to be rebuilt anyway.
 - It is not preempted for a gateway's CPU, though none is admitted while the gateway is behind. It also displaces cached prefixes from memory, and its fields count against all tiers.
 - A large preempted request can be passed by other gateways' small ones until it fails.
 - Two seeds of `make sim MODE=tiers`, 4251 and 22460, once broke the rule that a resume takes over a result on its own holder. In 22460, a policy acting at random had revoked the binding that had the result, before a preemption. Both pass since unrelated changes, and nothing was done about it.
+- Seeds 4094 and 11619 of that mode fail in requests that are not batch work. In the first, a resume that a random policy meddled with never leaves its search. In the second, a poisonous request whose client sends it again ends five processes, where four are allowed.

@@ -48,7 +48,7 @@ func overfilled(t *testing.T, seed uint64) *script {
 
 func TestOverfilledFleetsKeepThePromise(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 10, 11, 22, 24, 25, 38, 39, 42, 50, 59, 61, 91, 162, 207, 527, 1019, 1039} { // those from 22 on catch mutants
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 10, 11, 22, 24, 25, 38, 39, 42, 50, 59, 61, 91, 101, 162, 193, 207, 527, 1019, 1039} { // those from 22 on catch mutants
 		if err := overfilled(t, seed).lateStreams(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
