@@ -11,7 +11,7 @@ import (
 func (g *Gateway) startingCursor(r *Request) (cursor.Place, cursor.Receipt, error) {
 	place, brought, err := g.cursors.Start(&cursor.Request{
 		Prompt: r.Prompt, Seen: r.Seen, MaxTokens: r.MaxTokens, Sampling: r.Sampling, IgnoreEndOfText: r.IgnoreEndOfText,
-		Resumable: r.Resumable, Client: r.Client, Tenant: r.tenant(), Format: r.Format, Cursor: r.Cursor,
+		Resumable: r.Resumable, Client: r.Client, Tenant: r.tenant(), Format: r.Format, Cursor: r.Cursor, Ticket: r.Ticket,
 	})
 	if err != nil && !errors.Is(err, ErrOtherModel) {
 		err = invalid("%v", err)

@@ -49,6 +49,9 @@ type Request struct {
 
 	// Resumable allows [Stream.AppendCursor].
 	Resumable bool
+	// Ticket gives all tries of a resumable request one id, in case an acceptance is lost on its way.
+	// It is the Unix time of the first, a dash and some random text, and counts for two minutes.
+	Ticket string
 	// KeepsStartCursor says that the client keeps the cursor of the stream's start, so that a drain
 	// can hand it off before its first token.
 	KeepsStartCursor bool

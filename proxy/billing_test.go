@@ -1,15 +1,12 @@
 package proxy
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"sync/atomic"
 	"testing"
-
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 func TestARequestWhoseAcceptanceIsLostIsBilledOnce(t *testing.T) {
@@ -28,9 +25,7 @@ func TestARequestWhoseAcceptanceIsLostIsBilledOnce(t *testing.T) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	var verdict error
 	if len(d.billed) != 1 {
-		verdict = fmt.Errorf("it is billed under %d ids", len(d.billed))
+		t.Errorf("it is billed under %d ids", len(d.billed))
 	}
-	known.Fails(t, "lost-acceptance-billed-twice", verdict)
 }

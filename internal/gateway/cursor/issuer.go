@@ -35,11 +35,11 @@ type Issuer struct {
 
 // Request is the part of a baton.Request that a cursor vouches for.
 type Request struct {
-	Prompt, Seen                   []model.Token
-	MaxTokens                      int
-	Sampling                       model.Sampling
-	IgnoreEndOfText, Resumable     bool
-	Client, Tenant, Format, Cursor string
+	Prompt, Seen                           []model.Token
+	MaxTokens                              int
+	Sampling                               model.Sampling
+	IgnoreEndOfText, Resumable             bool
+	Client, Tenant, Format, Cursor, Ticket string
 }
 
 // Start returns the place where a request starts, and the receipt of the cursor that it brought.
@@ -52,6 +52,9 @@ func (is *Issuer) Start(r *Request) (Place, Receipt, error) {
 	c.tag, c.cluster = tagOf(r, is.Model), is.Cluster()
 	c.digest = sha256.Sum256(fmt.Appendf(nil, "%x %t %q", c.tag, r.IgnoreEndOfText, r.Format))
 	if r.Cursor == "" {
+		if id, ok := is.idFor(r, &c); ok {
+			c.ID = id
+		}
 		return c, Receipt{}, nil
 	}
 	c.Advance(r.Seen)

@@ -1,0 +1,41 @@
+package cursor
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/model"
+)
+
+func TestOnlyTheSameRequestWithARecentTicketGetsTheSameID(t *testing.T) {
+	now := time.Now().Unix()
+	idOf := func(change func(*Request)) ID {
+		r := Request{Prompt: []model.Token{1}, MaxTokens: 9, Resumable: true, Ticket: fmt.Sprint(now, "-a")}
+		change(&r)
+		place, _, _ := gatewayWithSecret("ours").Start(&r)
+		return place.ID
+	}
+	first := idOf(func(*Request) {})
+	if again := idOf(func(*Request) {}); again != first || first.Created().Unix() != now {
+		t.Errorf("two tries got %v and %v", first, again)
+	}
+	for name, change := range map[string]func(*Request){
+		"ticket":   func(r *Request) { r.Ticket += "b" },
+		"prompt":   func(r *Request) { r.Prompt[0]++ },
+		"tenant":   func(r *Request) { r.Tenant = "other" },
+		"sampling": func(r *Request) { r.Sampling.Seed++ },
+		"format":   func(r *Request) { r.Format = "stop" },
+		"length":   func(r *Request) { r.MaxTokens++ },
+	} {
+		if idOf(change) == first {
+			t.Errorf("another %s gets the same id", name)
+		}
+	}
+	for _, ticket := range []string{"", "a", fmt.Sprint(now-600, "-a"), fmt.Sprint(now+600, "-a")} {
+		use := func(r *Request) { r.Ticket = ticket }
+		if one, other := idOf(use), idOf(use); one == other {
+			t.Errorf("the ticket %q counts", ticket)
+		}
+	}
+}
