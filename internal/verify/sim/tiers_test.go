@@ -31,6 +31,25 @@ func TestTiersKeepThePromisesThroughFaults(t *testing.T) {
 	}
 }
 
+func TestSeedsInTiersThatOnceFailed(t *testing.T) {
+	t.Parallel()
+	for seed, bug := range map[uint64]string{
+		1187:  "a copy of batch work evicted itself",
+		1885:  "batch work that had been handed off was asked to leave",
+		2963:  "outputs that a rebuild was reading again kept a higher tier from memory",
+		4819:  "a rebuild after a preemption was counted as a redone step",
+		8947:  "a rebuild after an eviction was counted as a redone step",
+		6438:  "batch work waited for the memory of its own spare",
+		7619:  "a priority stream starved a standard one",
+		22037: "a stage moved while the next needed its log",
+		25912: "a returning stream was sent less than its heir had to rebuild",
+	} {
+		if r := runInTiers(seed, nil); !r.OK() {
+			t.Errorf("%s:\n%v", bug, &r)
+		}
+	}
+}
+
 // fleetShapes are short of one thing each, in three zones.
 var fleetShapes = map[string]func(*workload){
 	"memory": func(*workload) {},
@@ -59,7 +78,7 @@ func withBatchFlood(file *workload) *workload {
 	return file
 }
 func TestBatchWorkInTheKeptRoomAddsNothingToAZonesLoss(t *testing.T) {
-	for _, shape := range []string{"memory", "engines"} {
+	for _, shape := range []string{"memory", "engines", "large logs"} { // the others vary too much to be judged by one run
 		t.Run(shape, func(t *testing.T) {
 			t.Parallel()
 			lose := func(file *workload) *replay {
@@ -152,7 +171,7 @@ func crowdedOut(t *testing.T, tokens int) (*script, *client) {
 
 func TestPreemptedBatchWorkGoesOnMinutesLater(t *testing.T) {
 	for name, meanwhile := range map[string]func(*script, *client){
-		"at its gateway":      func(*script, *client) {},
+		"in peace":            func(*script, *client) {},
 		"after a resume":      func(_ *script, job *client) { job.resume() },
 		"after a stage moves": func(s *script, job *client) { move(s.world, s.at(job, 0)) },
 	} {
@@ -165,6 +184,24 @@ func TestPreemptedBatchWorkGoesOnMinutesLater(t *testing.T) {
 			s.expect(job.err == nil && job.longestWait > 2*time.Minute, "it waited %v, and ended with %v", job.longestWait, job.err)
 		})
 	}
+}
+
+func TestAWaitingStreamDoesNotRunBesideItsResumeOnNewHolders(t *testing.T) {
+	s := newScript(t, roomFor(1, 2000))
+	s.ofTier(wire.Standard, 1400, 200)
+	job := s.unrefused(0, 1200, 100)
+	job.request.Tier = wire.Batch
+	s.runFor(time.Second)
+	s.expect(!job.stream.generation.Routed(), "it does not wait at its gateway")
+	job.hangUp(1900 * time.Millisecond)
+	job.connect()
+	s.runFor(100 * time.Millisecond)
+	for stage := range s.stages {
+		s.startStage(1, stage, "", false)
+	}
+	figures := s.verdict()
+	measured(t, "%d steps were redone", figures.RedoneSteps)
+	s.expect(figures.RedoneSteps == 0 && job.err == nil, "it ended with %v", job.err)
 }
 
 func TestBatchWorkFailsAfterTenMinutesWithoutProgress(t *testing.T) {
