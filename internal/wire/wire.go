@@ -94,6 +94,7 @@ const (
 	kindIdleTurns
 	kindCopyTurn
 	kindTurnSent
+	kindSurplus
 )
 
 var makers = [...]func() Message{
@@ -113,7 +114,7 @@ var makers = [...]func() Message{
 	kindChecked: maker[Checked], kindConvictions: maker[Convictions], kindDeparted: maker[Departed],
 	kindRelayed:   maker[Relayed],
 	kindPassed:    maker[Passed],
-	kindIdleTurns: maker[IdleTurns], kindCopyTurn: maker[CopyTurn], kindTurnSent: maker[TurnSent],
+	kindIdleTurns: maker[IdleTurns], kindCopyTurn: maker[CopyTurn], kindTurnSent: maker[TurnSent], kindSurplus: maker[Surplus],
 }
 
 func maker[T any, P interface {
