@@ -239,18 +239,6 @@ func (m *Load) fields(c *codec.Codec) {
 	c.Byte((*uint8)(&m.Haste))
 }
 
-// Surplus tells a standby whether its stage has a quicker one, so that any request may have its memory.
-type Surplus struct {
-	Ref
-	Is bool
-}
-
-func (*Surplus) kind() uint8 { return kindSurplus }
-func (m *Surplus) fields(c *codec.Codec) {
-	m.Ref.fields(c)
-	c.Bool(&m.Is)
-}
-
 // TopUp asks a binding to copy its first positions to its standby, without waiting until that is far behind.
 type TopUp struct {
 	Binding uint64

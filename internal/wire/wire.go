@@ -94,7 +94,6 @@ const (
 	kindIdleTurns
 	kindCopyTurn
 	kindTurnSent
-	kindSurplus
 )
 
 var makers = [...]func() Message{
@@ -114,7 +113,7 @@ var makers = [...]func() Message{
 	kindChecked: maker[Checked], kindConvictions: maker[Convictions], kindDeparted: maker[Departed],
 	kindRelayed:   maker[Relayed],
 	kindPassed:    maker[Passed],
-	kindIdleTurns: maker[IdleTurns], kindCopyTurn: maker[CopyTurn], kindTurnSent: maker[TurnSent], kindSurplus: maker[Surplus],
+	kindIdleTurns: maker[IdleTurns], kindCopyTurn: maker[CopyTurn], kindTurnSent: maker[TurnSent],
 }
 
 func maker[T any, P interface {

@@ -132,14 +132,6 @@ func (o *Owner) Load(b *Binding, haste wire.Haste, now clock.Time) {
 	o.send(b.peer, &wire.Load{Ref: wire.Ref{Binding: b.id}, Haste: haste}, now)
 }
 
-// SetSurplus sends a wire.Surplus, if that is news.
-func (o *Owner) SetSurplus(b *Binding, is bool, now clock.Time) {
-	if b.surplus != is {
-		b.surplus = is
-		o.send(b.peer, &wire.Surplus{Ref: wire.Ref{Binding: b.id}, Is: is}, now)
-	}
-}
-
 func without(copies []*Binding, b *Binding) []*Binding {
 	i := slices.Index(copies, b)
 	return slices.Concat(copies[:i], copies[i+1:])

@@ -143,19 +143,6 @@ func (s *Gateway) wantsSecondAt(p *place, h *health.Holder) bool {
 	return long && s.fleet.HasIdleRoom(h, more) && s.site(p, h).Rank() == 0
 }
 
-// markSurplus keeps a second copy that has no disk from counting against new requests.
-func (s *Gateway) markSurplus(p *place) {
-	for i, b := range p.copies() {
-		second := i > 0 && !b.Urgent() && at(b).Report.Diskless
-		s.SetSurplus(b, second && s.wantsSecondAt(p, at(b)) && s.isSettled(p, p.spare()), p.now)
-	}
-}
-
-// isSettled reports whether a copy has caught up, and needs no better place.
-func (s *Gateway) isSettled(p *place, b *owner.Binding) bool {
-	return b.Ready() && s.site(p, at(b)).Rank() == 0
-}
-
 func (s *Gateway) tooLongToRebuild(p *place) bool {
 	return !s.fleet.InTime(p.holder, s.timeToServe(p, nil))
 }

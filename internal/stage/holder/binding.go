@@ -132,7 +132,6 @@ type storage struct {
 	saving   *saving
 	saveMark uint8 // see Export.Mark
 	crowded  bool  // a standby that is cold only for want of memory
-	surplus  bool  // see wire.Surplus
 }
 
 // accounting is a binding's memory, and its place among those that want more.

@@ -266,8 +266,6 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.with(m.Binding, func(b *binding) { h.unbind(b, m, now) })
 	case *wire.Load:
 		h.with(m.Binding, func(b *binding) { h.load(b, m.Haste, now) })
-	case *wire.Surplus:
-		h.with(m.Binding, func(b *binding) { b.surplus = m.Is })
 	case *wire.TopUp:
 		h.with(m.Binding, func(b *binding) { h.topUp(b, m.Length) })
 	case *wire.Warning:

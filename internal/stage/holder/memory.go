@@ -137,14 +137,12 @@ func (h *Holder) keepsInMemory(bytes int64) bool {
 func (h *Holder) loadedBytes() (bytes int64) {
 	diskless := !h.store.Holds(capacityOf(h.memory.wanted))
 	for i := 0; h.stats.Spares > 0 && i < len(h.bindings); i++ {
-		if b := h.bindings[i]; b.isNeededCopy() && (!b.cold || diskless) {
+		if b := h.bindings[i]; b.role == wire.Copying && (!b.cold || diskless) && b.owner != nil {
 			bytes += h.bytesOf(b, max(b.expected, b.room))
 		}
 	}
 	return bytes
 }
-
-func (b *binding) isNeededCopy() bool { return b.role == wire.Copying && b.owner != nil && !b.surplus }
 
 // loadTime is wire.Report.Loads.
 func (h *Holder) loadTime() time.Duration {
@@ -395,10 +393,9 @@ func (h *Holder) standbyBytes(now clock.Time) int64 {
 	return bytes
 }
 
-// dropStandbys gives up standbys until some bytes are free, surplus ones first. A cold one takes little while the disk works.
+// dropStandbys gives up standbys until some bytes are free. A cold one takes little while the disk works.
 func (h *Holder) dropStandbys(needy *binding, bytes int64, evenCold bool, now clock.Time) bool {
-	surplus := slices.DeleteFunc(slices.Clone(h.bindings), func(b *binding) bool { return !b.surplus })
-	for _, b := range append(surplus, h.bindings...) {
+	for _, b := range slices.Clone(h.bindings) {
 		if h.free() >= bytes {
 			break
 		}
