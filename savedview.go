@@ -42,15 +42,19 @@ func (g *Gateway) viewFile() string {
 func (g *Gateway) keepSavingView() {
 	n, path := g.process.Node, g.viewFile()
 	var saved []byte
+	var failing bool
 	for ticks := time.Tick(saveEvery); path != ""; {
 		view := savedView{Records: n.Listed()}
 		n.Inspect(func(clock.Time) { view.Controls = g.controls })
 		if text, _ := json.Marshal(view); !bytes.Equal(text, saved) { // plain fields cannot fail
 			draft := fmt.Sprintf("%s.%x", path, g.process.Info.Series)
-			if err := replaceFile(path, draft, text); err != nil {
+			err := replaceFile(path, draft, text)
+			if err == nil {
+				saved = text
+			} else if !failing {
 				g.process.Config.Logger.Warn("cannot save the view that a restart needs if the directory is away", "error", err)
 			}
-			saved = text
+			failing = err != nil
 		}
 		select {
 		case <-ticks:
@@ -116,7 +120,11 @@ func (g *Gateway) startAsGuest(starting context.Context, view savedView, lease t
 			continue
 		}
 		p.Node.Recall(others)
-		p.Node.Do(func(now clock.Time) { g.obey(view.Controls, now) })
+		p.Node.Do(func(now clock.Time) {
+			if view.Controls.Serial > g.controls.Serial { // the directory may have answered meanwhile
+				g.obey(view.Controls, now)
+			}
+		})
 		if listed := p.Node.Listed(); len(listed) > 0 {
 			g.visit(name, listed[0].Epoch.Incarnation, lease)
 		}

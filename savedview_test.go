@@ -2,7 +2,11 @@ package baton_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
+	"net"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -10,6 +14,10 @@ import (
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/memory"
+	"fernhollow.example/baton/internal/process"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/model"
 	"fernhollow.example/baton/model/fake"
 )
 
@@ -89,4 +97,90 @@ func TestAGatewayRestartsThoughTheDirectoryGoesHalfway(t *testing.T) {
 			}
 		})
 	}
+}
+
+// returningDirectory is away at a gateway's first look, and answers for the controls after some time.
+type returningDirectory struct {
+	fadingDirectory
+	serial int
+	delay  time.Duration
+}
+
+func (returningDirectory) Lookup(context.Context, string) (directory.Record, error) {
+	return directory.Record{}, context.DeadlineExceeded
+}
+
+func (d returningDirectory) Controls(context.Context) ([]byte, error) {
+	time.Sleep(d.delay)
+	return fmt.Appendf(nil, `{"version":1,"serial":%d}`, d.serial), nil
+}
+
+func startSaving(t *testing.T, dir directory.Directory, m model.Model, folder string) *baton.Gateway {
+	t.Helper()
+	gateway, err := baton.StartGateway(t.Context(), baton.GatewayConfig{
+		Node: baton.Node{Directory: dir, Logger: slog.New(slog.DiscardHandler)}, Model: m, Index: baton.AnyFree, Folder: folder,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(gateway.Close)
+	return gateway
+}
+
+func awaitSavedView(t *testing.T, folder string) string {
+	t.Helper()
+	for range 1000 {
+		paths, _ := filepath.Glob(filepath.Join(folder, "view-*.json"))
+		for _, path := range paths {
+			if _, err := os.ReadFile(path); err == nil {
+				return path
+			}
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	t.Fatal("no view was saved")
+	return ""
+}
+
+// A silent stage keeps the start open for a second after the directory's return.
+func TestSavedControlsDoNotReplaceNewerOnes(t *testing.T) {
+	t.Parallel()
+	m, _ := fake.New(fake.Config{Stages: 1, Work: 5, StateBytes: 64, ActivationBytes: 64})
+	store, folder := fadingDirectory{Directory: memory.New(directory.DefaultLease)}, t.TempDir()
+	first := startSaving(t, returningDirectory{store, 1, 0}, m, folder)
+	awaitSavedView(t, folder)
+	first.Close()
+
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	info := roster.Info{Role: roster.Stage, Model: roster.Fingerprint(m.Spec()), ModelName: m.Spec().Name, Protocol: wire.Protocol}
+	stage := directory.Record{Name: roster.StageName(info.ModelName, 0, 0), Address: silent.Addr().String(), Instance: 1, Meta: info.Encode()}
+	if _, err := store.Claim(t.Context(), stage); err != nil {
+		t.Fatal(err)
+	}
+	next := startSaving(t, returningDirectory{store, 2, process.Patience * 3 / 4}, m, folder)
+	if serial := next.Pulse().Share.Serial; serial != 2 {
+		t.Errorf("it obeys the controls of serial %d, want 2", serial)
+	}
+}
+
+func TestAFailedSaveOfTheViewIsTriedAgain(t *testing.T) {
+	t.Parallel()
+	m, _ := fake.New(fake.Config{Stages: 1, Work: 5, StateBytes: 64, ActivationBytes: 64})
+	folder := t.TempDir()
+	first := startSaving(t, fadingDirectory{Directory: memory.New(0)}, m, folder)
+	path := awaitSavedView(t, folder)
+	first.Close()
+	if err := errors.Join(os.Remove(path), os.Mkdir(path, 0o700)); err != nil { // which no file can replace
+		t.Fatal(err)
+	}
+	startSaving(t, fadingDirectory{Directory: memory.New(0)}, m, folder)
+	time.Sleep(4500 * time.Millisecond) // until it has tried a view that changes no more
+	if err := os.Remove(path); err != nil {
+		t.Fatal(err)
+	}
+	awaitSavedView(t, folder)
 }
