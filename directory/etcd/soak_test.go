@@ -94,6 +94,7 @@ func (b bed) resetUnlessServing() {
 	ctx, cancel := context.WithTimeout(b.Context(), conformance.Patience)
 	defer cancel()
 	if _, err := b.members.AwaitServing(ctx); err != nil {
+		b.awaitReason(b.members[0], "baton member reset") // or the reset would hide a hang
 		b.resetAll()
 	}
 }
