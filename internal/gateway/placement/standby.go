@@ -144,11 +144,6 @@ func (f *Fleet) hasRoomToLoad(h *Holder, length int) bool { return f.shareIfLoad
 // HasLastRoom is for a standby that is not worth storing. It may have more of a holder's memory than one that is.
 func (f *Fleet) HasLastRoom(h *Holder, length int) bool { return f.shareIfLoaded(h, length) < 7.0/8 }
 
-// HasIdleRoom is for a second standby. It can go to a disk, or leaves half of the memory free.
-func (f *Fleet) HasIdleRoom(h *Holder, length int) bool {
-	return !h.Report.Diskless || f.shareIfLoaded(h, length) < 1.0/2
-}
-
 // shareIfLoaded is how much of a holder's memory would be taken, with another standby in its engine.
 func (f *Fleet) shareIfLoaded(h *Holder, length int) float64 {
 	taken := max(h.Report.Held, h.Report.Reserved+h.Report.Loaded)

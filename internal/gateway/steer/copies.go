@@ -133,14 +133,11 @@ func (s *Gateway) superseded(p *place, b *owner.Binding) bool {
 }
 
 // wantsSecondAt reports whether a holder should have a stage's second copy. A stream that could not be rebuilt in time
-// would otherwise depend on one engine, which may be in a long call. It gets one only where no request wants the memory.
+// would otherwise depend on one engine, which may be in a long call. It gets one only where that takes no memory,
+// which a request or its first copy may need.
 func (s *Gateway) wantsSecondAt(p *place, h *health.Holder) bool {
 	long := p.plan.long || s.tooLongToRebuild(p)
-	more := 0
-	if p.copyAt(h) == nil {
-		more = 2 * p.g.Length() // or it would be dropped as soon as it had grown
-	}
-	return long && s.fleet.HasIdleRoom(h, more) && s.site(p, h).Rank() == 0
+	return long && !h.Report.Diskless && s.site(p, h).Rank() == 0
 }
 
 func (s *Gateway) tooLongToRebuild(p *place) bool {

@@ -249,9 +249,9 @@ func TestAStandbyLeavesAHungEngineEvenForItsStreamsMachine(t *testing.T) {
 }
 
 // killDuringVeryLongCall returns a stream's longest wait. The call has 7 s left, and the rebuild takes as long.
-func killDuringVeryLongCall(t *testing.T, count int, disks bool) time.Duration {
+func killDuringVeryLongCall(t *testing.T, count int, change ...func(*setup)) time.Duration {
 	t.Helper()
-	s := costly(t, oneStage, replicas(count), func(s *setup) { s.keepTurns, s.disks = 0, disks })
+	s := costly(t, append(change, oneStage, replicas(count), func(s *setup) { s.keepTurns = 0 })...)
 	c := s.request(7000, 300)
 	s.awaitTokens(c, 30)
 	standby := s.standbyOf(0)
@@ -265,16 +265,14 @@ func killDuringVeryLongCall(t *testing.T, count int, disks bool) time.Duration {
 }
 
 func TestAKillDuringAVeryLongCallAtTheStandbyCostsNoRebuild(t *testing.T) {
-	for _, disks := range []bool{true, false} {
-		if waited := killDuringVeryLongCall(t, 3, disks); waited > 5*time.Second {
-			t.Errorf("with disks: %v, the stream waited %v", disks, waited)
-		}
+	if waited := killDuringVeryLongCall(t, 3); waited > 5*time.Second {
+		t.Errorf("the stream waited %v", waited)
 	}
 }
 
 // No other engine is left, so no token can come before that call ends.
 func TestAKillDuringAVeryLongCallAtTheOnlyPeerCostsOnlyThatCall(t *testing.T) {
-	if waited := killDuringVeryLongCall(t, 2, true); waited > 7*time.Second {
+	if waited := killDuringVeryLongCall(t, 2); waited > 7*time.Second {
 		t.Errorf("the stream waited %v", waited)
 	}
 }

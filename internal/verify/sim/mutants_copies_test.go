@@ -87,8 +87,8 @@ var copiesMutants = []policyMutant{
 	{"loaded copies stay in idle memory", "TestAnImportErrorWithNoDiskCostsNoRebuild", []patch{
 		{"stage/holder/reimport.go", "h.free() > h.capacity()/2", "false"},
 	}},
-	{"a second copy in idle memory", "TestAKillDuringAVeryLongCallAtTheStandbyCostsNoRebuild", []patch{
-		{"gateway/placement/standby.go", " || f.shareIfLoaded(h, length) < 1.0/2", ""},
+	{"no second copy in memory", "TestWithNoDiskNoSecondCopyKeepsOutARequestOrItsStandby", []patch{
+		{"gateway/steer/copies.go", "long && !h.Report.Diskless", "long"},
 	}},
 	{"a repeated prompt is copied", "TestAPromptThatIsComputedAgainHasAStandby", []patch{
 		{"stage/holder/logs.go", "return b.consumed.Length > 0 && b.resume < b.prompt", "return false"},

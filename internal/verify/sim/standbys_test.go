@@ -87,8 +87,8 @@ func (s *script) awaitHalfCopy(g *owner.Generation) *owner.Binding {
 	return g.Copies(0)[slices.IndexFunc(g.Copies(0), half)]
 }
 
-// oneCopy is for tests of how a long stream's only copy is replaced. With no disks and no idle memory, it gets no second.
-func oneCopy(s *setup) { s.disks, s.memory = false, int64(4*longHistory*s.stateBytes) }
+// oneCopy is for tests of how a long stream's only copy is replaced. With no disks, it gets no second.
+func oneCopy(s *setup) { s.disks = false }
 
 func TestALongStreamOutlastsTheLossOfItsHolderAndItsStandby(t *testing.T) {
 	eachLog(t, func(t *testing.T, logs func(*setup)) {
@@ -158,4 +158,20 @@ func TestAStandbyWhoseDrainTimesOutWaitsForAnOrderToTakeOver(t *testing.T) {
 	if chosen < 20 {
 		t.Errorf("the standby was chosen only %d times", chosen)
 	}
+}
+
+// The large request's standby fits only the third stage, and only if that is empty.
+func TestWithNoDiskNoSecondCopyKeepsOutARequestOrItsStandby(t *testing.T) {
+	t.Parallel()
+	s := costly(t, oneStage, replicas(3), func(s *setup) { s.keepTurns, s.disks, s.memory = 0, false, 128<<20 })
+	s.awaitTokens(s.request(longHistory, 2500), 200)
+	stop := s.judgeExposure()
+	large := s.newClient(0, 45_000, 200)
+	s.runFor(20 * time.Millisecond)
+	if s.gateway().owner.Live() < 2 {
+		t.Fatal("measured: the request was refused")
+	}
+	s.awaitTokens(large, 1)
+	stop()
+	s.finishAfterKill(large)
 }
