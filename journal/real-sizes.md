@@ -54,6 +54,10 @@ was 1.75, and nothing here raised it. The kernel's sending, receiving and pollin
 copies in user space are 2 to 4% each: into the link, into a chunk, out of it, into the log, and the engine's export and import. So
 removing them all would not meet the aim with TCP.
 
+Pieces and windows four times as large, paced in steps of 2 ms, were tried again with the larger exports. In the one undisturbed pair, on a
+third of `real-bytes`, a step took 6.68 ms of CPU against 6.81. A profile there gave the model 17 to 22%, sending 12 to 14%, the store's writes 13%,
+Go's scheduler 8 to 13%, and exports and imports 6%. No one part is large enough to close the gap.
+
 Direct I/O for the store was measured with `dd`, in writes of one chunk. It took 0.35 s of CPU for 811 MB, against 0.37 s. It wrote
 0.69 GB/s against 2.2, and read 0.87 against 7.1. A failover waits for those reads, so it was not built.
 

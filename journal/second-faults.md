@@ -38,6 +38,6 @@ An import error can still end a stream's only copy: in a stage that has no disk 
 
 ## What is left
 
-Of 1,200 long histories from seed 70,000, four failed before the first row's change, and one after it. That one showed the second row's cause.
+Of 1,200 long histories from seed 70,000, four failed before the first row's change, and one after it. That one showed the second row's cause. With all the changes, one of 1,200 from seed 90,000 failed, and no stream waited 5 s. In seed 90087, a first stage with a large log had over 4 s of prompts uncopied, as its copies may not pass the last stage's. It passes if positions that the last stage has yet to reach are left out, but the judge looks only one stage ahead, and was not changed.
 
 `sticking-holders-add-up` stays. Its test had counted calls with the stream's own step in them. Those must be waited for, or the step would run twice, and two in a row already broke its limit. Counting only other calls, 8 of 200 runs still wait over 5 s, and the worst 12.9 s. Before the sixth and last rows' changes, 19 did. In those that were traced, a holder stuck with a result undelivered, while its reader was being rebuilt and needed that engine for its inputs. Leaving it would run a step twice. Ending that needs a result that can move without its state.
