@@ -73,7 +73,7 @@ var mutants = []struct {
 	{"open job for an export", wrongToken, []patch{
 		{"stage/holder/verbs.go", "case !h.job.open:", ""},
 	}},
-	{"one export", wrongToken, []patch{
+	{"one export", "cannot be negative", []patch{ // the positions that the second has left to send
 		{"stage/holder/verbs.go", " && !e.feed.exporting", ""},
 	}},
 	{"memory claim", "more than its limit", []patch{
