@@ -148,7 +148,7 @@ var mutants = []struct {
 // mutantModes names the mode for a mutant that ordinary seeds seldom put to the test.
 var mutantModes = map[string]string{
 	"jurors' verdict": juriesMode.name, "checksum of an inexact model's tokens": forksMode.name,
-	"patience of a search": resumesMode.name,
+	"patience of a search": resumesMode.name, "route at both ends": "meddling", "notes in copies": "meddling", "notes of a rebuild": "meddling",
 }
 
 // A policy's mutant keeps every promise of safety, and makes users wait. So a test catches it, and not the checker.
