@@ -17,10 +17,12 @@ import (
 
 // The limits of a chronicle. Past them the oldest entries go. Together they keep an excerpt within one frame.
 const (
-	Retention     = 7 * 24 * time.Hour
-	maxUnplanned  = 200
-	maxPlanned    = 100
-	maxSubjects   = 10_000
+	Retention = 7 * 24 * time.Hour
+	// These count the events of each gateway, since one incident may have some from all.
+	maxUnplanned, maxPlanned = 200, 100
+	// These count the subjects of all events, and eventWeight more for each event.
+	maxUnplannedSize, maxPlannedSize, eventWeight = 12_000, 2_000, 10
+
 	maxDepartures = 5_000
 )
 
@@ -74,6 +76,13 @@ func (c *Chronicle) Since(revision uint64) Excerpt {
 	return c.excerpt(revision, Tenant.departed)
 }
 
+// SeenBy is Since, with only the events that one gateway saw itself.
+func (c *Chronicle) SeenBy(gateway string, revision uint64) Excerpt {
+	excerpt := c.excerpt(revision, func(Tenant) bool { return false })
+	excerpt.Events = slices.DeleteFunc(excerpt.Events, func(e Event) bool { return e.Gateway != gateway })
+	return excerpt
+}
+
 func (c *Chronicle) allEvents() []Event {
 	return c.excerpt(0, func(Tenant) bool { return false }).Events
 }
@@ -121,12 +130,13 @@ func (c *Chronicle) Merge(excerpt Excerpt, now time.Time) {
 // trimEvents counts planned events apart, so that rebalancing cannot push a failure out.
 func (c *Chronicle) trimEvents(oldest int64) {
 	newestFirst := slices.SortedFunc(maps.Values(c.events), func(a, b revised[Event]) int { return cmp.Compare(b.value.Ended, a.value.Ended) })
-	room, subjects := map[bool]int{false: maxUnplanned, true: maxPlanned}, 0
+	counts := map[bool]map[string]int{false: {}, true: {}}
+	most, room := map[bool]int{false: maxUnplanned, true: maxPlanned}, map[bool]int{false: maxUnplannedSize, true: maxPlannedSize}
 	for _, entry := range newestFirst {
-		event := entry.value
-		room[event.Kind.planned()]--
-		subjects += len(event.Subjects)
-		if event.Ended < oldest || room[event.Kind.planned()] < 0 || subjects > maxSubjects {
+		event, planned := entry.value, entry.value.Kind.planned()
+		counts[planned][event.Gateway]++
+		room[planned] -= eventWeight + len(event.Subjects)
+		if event.Ended < oldest || counts[planned][event.Gateway] > most[planned] || room[planned] < 0 {
 			delete(c.events, event.key())
 		}
 	}

@@ -40,6 +40,9 @@ func (c *Chronicle) Incidents() []Incident {
 	slices.SortFunc(events, func(a, b Event) int {
 		return cmp.Or(cmp.Compare(a.Began, b.Began), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Gateway, b.Gateway))
 	})
+	for i := range events {
+		events[i].Subjects = slices.SortedFunc(slices.Values(events[i].Subjects), byName)
+	}
 	incidents := []Incident{}
 	for _, g := range groupEvents(events) {
 		incidents = append(incidents, g.incident())
@@ -47,6 +50,8 @@ func (c *Chronicle) Incidents() []Incident {
 	slices.SortStableFunc(incidents, func(a, b Incident) int { return cmp.Compare(b.At, a.At) })
 	return incidents
 }
+
+func byName(a, b Subject) int { return strings.Compare(a.Name, b.Name) }
 
 // group is the events of one incident. The first is the cause.
 type group []Event
@@ -81,7 +86,7 @@ func (e Event) about(name string) bool {
 	return slices.ContainsFunc(e.Subjects, func(s Subject) bool { return s.Name == name })
 }
 
-// sameAs reports whether a later event is another view of this one.
+// sameAs reports whether a later event is another view of this one. Its subjects must be sorted.
 func (e Event) sameAs(later Event) bool {
 	ofStages := func(k Kind) bool { return k == Failover || k == StageLost }
 	if e.Kind != later.Kind && (!ofStages(e.Kind) || !ofStages(later.Kind)) || later.Began < e.Began {
@@ -90,10 +95,21 @@ func (e Event) sameAs(later Event) bool {
 	if len(e.Subjects) == 0 {
 		return e.within(eventGap, later)
 	}
-	return slices.ContainsFunc(e.Subjects, func(s Subject) bool {
-		i := slices.IndexFunc(later.Subjects, s.mayBe)
-		return i >= 0 && e.sameTrouble(s, later, s.Term != 0 && later.Subjects[i].Term != 0)
+	return e.lostWith(later) || slices.ContainsFunc(e.Subjects, func(s Subject) bool {
+		i, named := slices.BinarySearchFunc(later.Subjects, s, byName)
+		if !named || !s.mayBe(later.Subjects[i]) {
+			return false
+		}
+		return e.sameTrouble(s, later, s.Term != 0 && later.Subjects[i].Term != 0)
 	})
+}
+
+// lostWith reports whether two gateways lost stages in the same way at once. They may be of different cells.
+func (e Event) lostWith(later Event) bool {
+	if e.Kind != StageLost || later.Kind != StageLost || e.Gateway == later.Gateway {
+		return false
+	}
+	return e.Reason == later.Reason && later.Began-e.Began <= gapOf(e.Reason).Milliseconds()
 }
 
 // sameTrouble reports whether two events tell of one failure of a subject. sure says that they

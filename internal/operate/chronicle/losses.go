@@ -23,11 +23,9 @@ type ailment struct {
 func (r *Recorder) Watch(holders []baton.HolderView, at time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.ailments == nil {
-		r.ailments = map[string]ailment{}
-	}
 	for _, holder := range holders {
 		name := roster.PublicName(holder.Name)
+		r.listedAt[name] = at
 		switch known, found := r.ailments[name]; holder.State {
 		case "serving", "slow":
 			r.ailments[name] = ailment{term: holder.Epoch}
@@ -40,6 +38,13 @@ func (r *Recorder) Watch(holders []baton.HolderView, at time.Time) {
 			}
 		}
 	}
+}
+
+// SetDivided says whether the fleet has several cells. A stage's loss is then left to the gateways of its own.
+func (r *Recorder) SetDivided(divided bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.divided = divided
 }
 
 // Loss records that a process is lost, as the directory told at a time. streams counts only for a gateway.
@@ -60,6 +65,10 @@ func (r *Recorder) lose(tenant Tenant, cost Cost, at time.Time) {
 	if tenant.Role != roster.Stage {
 		event := r.involve(GatewayLost, "", subject, at)
 		event.Cost.Cut, event.Cost.Held = event.Cost.Cut+cost.Cut, event.Cost.Held+cost.Held
+		r.chronicle.excuseIfSucceeded(tenant, at)
+		return
+	}
+	if r.divided && at.Sub(r.listedAt[tenant.Name]) > leaseLag {
 		r.chronicle.excuseIfSucceeded(tenant, at)
 		return
 	}

@@ -32,6 +32,9 @@ type Recorder struct {
 	open []*openEvent
 	// ailments has the stages that the gateway has had serving, by name.
 	ailments map[string]ailment
+	// listedAt has when the gateway last listed each stage. If divided, it lists only its cell's.
+	listedAt map[string]time.Time
+	divided  bool
 	// charged counts failures that moves have been charged with, and that no interval has had yet.
 	charged uint64
 }
@@ -48,7 +51,9 @@ type openEvent struct {
 }
 
 // NewRecorder returns a recorder that writes to a chronicle.
-func NewRecorder(chronicle *Chronicle) *Recorder { return &Recorder{chronicle: chronicle} }
+func NewRecorder(chronicle *Chronicle) *Recorder {
+	return &Recorder{chronicle: chronicle, ailments: map[string]ailment{}, listedAt: map[string]time.Time{}}
+}
 
 // kindOfMove returns the kind and the reason of a move's event. Only a failover blames the holder.
 func kindOfMove(reason string) (Kind, string) {
@@ -168,10 +173,6 @@ func (r *Recorder) extend(kind Kind, reason string, from, to time.Time) *openEve
 // involve returns the event that tells of a process's trouble. Processes share one only if
 // they failed in the same way at about the same time.
 func (r *Recorder) involve(kind Kind, reason string, subject Subject, at time.Time) *openEvent {
-	gap := eventGap
-	if reason == exited {
-		gap = exitGap
-	}
 	found := -1
 	for i, e := range r.open {
 		if e.Kind != kind || e.Reason != reason {
@@ -182,13 +183,21 @@ func (r *Recorder) involve(kind Kind, reason string, subject Subject, at time.Ti
 			found = i
 			break
 		}
-		if !named && at.Sub(e.namedAt).Abs() <= gap {
+		if !named && at.Sub(e.namedAt).Abs() <= gapOf(reason) {
 			found = i
 		}
 	}
 	event := r.prolong(found, Event{Kind: kind, Reason: reason, Began: at.UnixMilli()}, at)
 	event.name(subject, at)
 	return event
+}
+
+// gapOf is how close together processes must fail for some reason, to be taken to have had one cause.
+func gapOf(reason string) time.Duration {
+	if reason == exited {
+		return exitGap
+	}
+	return eventGap
 }
 
 // prolong makes an open event last until a time. If i is negative, it opens a fresh one.

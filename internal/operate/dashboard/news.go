@@ -12,6 +12,7 @@ import (
 	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/internal/operate/chronicle"
 	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // This file is what gateways tell each other.
@@ -25,6 +26,9 @@ const (
 	// gossipSeconds is how often a gateway asks one other while nobody looks, so that what a
 	// gateway saw outlives it.
 	gossipSeconds = 5
+	// While somebody looks, fullTellers are asked for all that they know. The rest would mostly repeat that, so their
+	// question starts with onlyOwn, and they tell only what they saw themselves.
+	fullTellers, onlyOwn = 3, "own "
 )
 
 type news struct {
@@ -35,19 +39,30 @@ type news struct {
 
 // News is a gateway's OnNews hook.
 func (d *Dashboard) News(since string) ([]byte, error) {
+	since, own := strings.CutPrefix(since, onlyOwn)
 	revision, err := strconv.ParseUint(since, 10, 64)
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(news{Now: time.Now(), Condition: d.condition(), Past: d.chronicle.Since(revision)})
+	told := news{Now: time.Now(), Condition: d.condition()}
+	if own && d.started.Load() {
+		told.Past = d.chronicle.SeenBy(d.config.Gateway.Name(), revision)
+	} else {
+		told.Past = d.chronicle.Since(revision)
+	}
+	return json.Marshal(told)
 }
 
 // ask merges another gateway's chronicle into this one's, and returns its condition, or nil if it does not answer.
-func (d *Dashboard) ask(ctx context.Context, other listing) *condition {
+func (d *Dashboard) ask(ctx context.Context, other listing, full bool) *condition {
 	ctx, cancel := context.WithTimeout(ctx, newsTimeout)
 	defer cancel()
+	question := strconv.FormatUint(other.heard, 10)
+	if info, _ := roster.Decode(other.Record); !full && info.Protocol == wire.Protocol { // older ones take only a number
+		question = onlyOwn + strconv.FormatUint(other.heardOwn, 10)
+	}
 	var told news
-	body, err := node.Ask(ctx, d.config.Node.Transport, other.Record, topicNews, strconv.FormatUint(other.heard, 10))
+	body, err := node.Ask(ctx, d.config.Node.Transport, other.Record, topicNews, question)
 	if err != nil && strings.Contains(err.Error(), noSuchTopic) {
 		return &condition{Unknown: true}
 	}
@@ -59,7 +74,11 @@ func (d *Dashboard) ask(ctx context.Context, other listing) *condition {
 		return nil
 	}
 	d.chronicle.Merge(told.Past, time.Now())
-	d.view.update(other.Record, func(listed *listing) { listed.heard = told.Past.Revision })
+	d.view.update(other.Record, func(listed *listing) {
+		if listed.heardOwn = told.Past.Revision; full {
+			listed.heard = told.Past.Revision
+		}
+	})
 	clockLag := time.Since(told.Now).Round(time.Second)
 	for i := range told.Condition.Seconds {
 		told.Condition.Seconds[i].At += clockLag.Milliseconds()
@@ -71,10 +90,11 @@ func (d *Dashboard) ask(ctx context.Context, other listing) *condition {
 func (d *Dashboard) askAll(ctx context.Context) map[string]*condition {
 	name := d.config.Gateway.Name()
 	others := d.view.gatewaysBesides(name)
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	answers := make([]*condition, len(others))
 	var asking sync.WaitGroup
 	for i, other := range others {
-		asking.Go(func() { answers[i] = d.ask(ctx, other) })
+		asking.Go(func() { answers[i] = d.ask(ctx, other, i < fullTellers) })
 	}
 	asking.Wait()
 	own := d.condition()
@@ -95,7 +115,7 @@ func (d *Dashboard) keepInTouch(ctx context.Context) {
 		}
 		d.readGatewayLoads(ctx)
 		if round%gossipSeconds == 0 {
-			go d.ask(ctx, others[rand.IntN(len(others))])
+			go d.ask(ctx, others[rand.IntN(len(others))], true)
 		}
 		round++
 	})

@@ -43,6 +43,18 @@ func TestAGatewayHearsFromThoseWithAPageAndBlamesNoneWithout(t *testing.T) {
 	if incidents := asker.chronicle.Incidents(); len(incidents) != 1 || incidents[0].Title != "Failover from fake/r0/s0" {
 		t.Errorf("the incidents are %+v", incidents)
 	}
+	teller.config.Gateway = gateways[1]
+	teller.started.Store(true)
+	now := time.Now().UnixMilli()
+	teller.chronicle.Merge(chronicle.Excerpt{Events: []chronicle.Event{
+		{Gateway: "gateway/1", Kind: chronicle.Overload, Began: now, Ended: now}, {Gateway: "gateway/7", Kind: chronicle.Pause, Began: now, Ended: now},
+	}}, time.Now())
+	for i, full := range []bool{false, true} {
+		asker.ask(t.Context(), *asker.view.listings["gateway/1"], full)
+		if incidents := asker.chronicle.Incidents(); len(incidents) != 2+i {
+			t.Errorf("after a question for all (%t), the incidents are %+v", full, incidents)
+		}
+	}
 	gateways[1].Close()
 	if told := asker.askAll(t.Context())["gateway/1"]; told != nil {
 		t.Errorf("a stopped gateway is %+v", told)

@@ -115,6 +115,7 @@ func (d *Dashboard) sample(now time.Time) {
 		d.recorder.Condition(c.Trouble, c.Reason, now, now)
 	}
 	holders := gateway.Holders()
+	d.recorder.SetDivided(stats.Cells > 1)
 	d.recorder.Watch(holders, now) // so that it knows of each return that is noted
 	d.recorder.Returns(func() []string { return servingStages(holders) }, now)
 	d.beat() // or a freeze that has just ended would not be charged with its wait

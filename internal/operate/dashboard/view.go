@@ -20,8 +20,8 @@ type view struct {
 
 type listing struct {
 	directory.Entry
-	// heard is the revision of that gateway's chronicle up to which this one has its news.
-	heard uint64
+	// heard is the revision of that gateway's chronicle up to which this one has its news, and heardOwn its own events.
+	heard, heardOwn uint64
 }
 
 func (d *Dashboard) apply(changes []directory.Change) {
