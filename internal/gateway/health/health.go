@@ -164,6 +164,7 @@ type Detector struct {
 	candidatesAt      clock.Time // see pollCandidates
 	wantsCandidates   bool
 	dialedAt          clock.Time // see redial
+	foundLostAt       clock.Time // see Overdue
 	probedAt          clock.Time // see watchProbations
 	strain            strain
 	// These ration all that lateness makes the gateway send. wanted is for grantPolls.
@@ -245,6 +246,7 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	h.silence = silence{}
 	d.judgeSpeed(h, now)
 	d.judgeNetwork(h, now)
+	d.judgeLease(h, now)
 	d.decide(h, now)
 }
 

@@ -23,7 +23,7 @@ var redoMutants = []policyMutant{
 	{"a search waits for the verdict", "TestAResumeWaitsForTheLinkThatComesBackLast", []patch{
 		{"gateway/health/sought.go", "h.Verdict == Gone", "h.Verdict >= Unreachable"},
 	}},
-	{"a search has silence judged", "TestAResumeThatHasLostAStageWaitsAsLongAsAnyStream", []patch{
+	{"a search has silence judged", "TestASearchForMovedStateHasASilentHolderJudged", []patch{
 		{"gateway/health/sought.go", "return h.sought || ", "return "},
 	}},
 	{"results outlast a gateway's cut", "TestTheResultsOfAStreamThatWasSentAwayOutlastAnOutageOfAllGateways", []patch{
@@ -34,6 +34,21 @@ var redoMutants = []policyMutant{
 	}},
 	{"a gateway's own jury is no witness", "TestLongCutOfALoneGatewaysSharedMachineCostsNoStageItsWork", []patch{
 		{"gateway/health/unplugged.go", "2*beside > len(d.gateways)+1", "beside < 0"},
+	}},
+	{"a lasting memory of departures", "TestManyGatewaysDoNotPassAClientRound", []patch{
+		{"gateway/steer/cutoff.go", "g.Resumes() || ", ""},
+	}},
+	{"overdue bystanders hold no search up", "TestOnlyAResumeThatMissesItsStateWaitsForAnOverdueHolder", []patch{
+		{"gateway/steer/questions.go", "!s.health.Overdue(h) || ", "true || "},
+	}},
+	{"missing state is waited for", "TestOnlyAResumeThatMissesItsStateWaitsForAnOverdueHolder", []patch{
+		{"gateway/steer/questions.go", " || !s.accountsFor(pending, stage)", ""},
+	}},
+	{"a handover before a lease ends", "TestAStageHandsItsWorkOverBeforeItsLeaseRunsOut", []patch{
+		{"gateway/health/lapsing.go", "h.Report.Lapsing", "false"},
+	}},
+	{"a question about a neighbour", "TestAnExitBehindACutLinkCostsItsNeighboursNoWork", []patch{
+		{"gateway/health/witnesses.go", " && findingOf(q.beside) != link.Reached", ""},
 	}},
 	{"notes at the first stage", "TestAResumeOfAnInexactModelWithNotesRedoesNoStep", []patch{
 		{"wire/notes.go", "spec.Inexact && stage == 0", "false"},
