@@ -1,0 +1,31 @@
+package proxy
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"testing"
+)
+
+func TestARequestWhoseAcceptanceIsLostIsBilledOnce(t *testing.T) {
+	d := newDirect(t, 0)
+	wire := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.Addr().String()})
+	var lost atomic.Bool
+	proxy := proxyTo(t, serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && !lost.Swap(true) {
+			wire.ServeHTTP(httptest.NewRecorder(), r)
+			panic(http.ErrAbortHandler)
+		}
+		wire.ServeHTTP(w, r)
+	}))
+	if got := post(t, proxy, `{"model":"fake","prompt":"Hi","max_tokens":5}`); got.status != http.StatusOK {
+		t.Fatal(got)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.billed) != 1 {
+		t.Errorf("it is billed under %d ids", len(d.billed))
+	}
+}
