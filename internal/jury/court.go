@@ -31,7 +31,6 @@ type Court struct {
 	tenure   *Tenure // nil while the process has no name
 	contacts map[uint64]*contact
 	askAt    clock.Time // when to see whether the renewal is late
-	wokeAt   clock.Time // when the process last ran again after a pause
 	rollCall rollCall
 
 	juror  juror
@@ -58,7 +57,6 @@ func (c *Court) Hold(tenure *Tenure) { c.tenure, c.askAt, c.rollCall = tenure, 0
 // Tick does what has come due. Call it after every event, and at Deadline.
 func (c *Court) Tick(now clock.Time) {
 	if c.tenure != nil && now >= c.askAt {
-		c.notePause(now)
 		c.askIfLate(now)
 	}
 	if c.tenure != nil && now >= c.rollCall.dueAt {
@@ -85,7 +83,6 @@ func (c *Court) Deadline() clock.Time {
 // With key 0 it is a roll call, whose answer promises nothing.
 type ask struct {
 	vouched bool
-	lapsed  bool // see lapse.go
 	key     uint64
 	lease   time.Duration
 	at      clock.Time // by the holder's clock
@@ -93,7 +90,6 @@ type ask struct {
 
 func (a *ask) fields(c *codec.Codec) {
 	c.Bool(&a.vouched)
-	c.Bool(&a.lapsed)
 	c.Uint64(&a.key)
 	c.Span(&a.lease)
 	c.Duration(&a.at)

@@ -48,7 +48,7 @@ func (c *Court) askIfLate(now clock.Time) {
 		return
 	}
 	c.askAt = now + c.askEvery()
-	if !c.mayAsk(now) {
+	if lapsed := now >= c.tenure.Until(); lapsed { // a voucher would only keep the name from a successor
 		return
 	}
 	c.findContacts()
@@ -101,12 +101,8 @@ func (c *Court) askForVoucher(juror *contact, key uint64, now clock.Time) {
 	c.ask(juror, key, now)
 }
 
-func (c *Court) newAsk(key uint64, now clock.Time) ask {
-	return ask{key: key, lease: c.tenure.length, at: now, lapsed: now >= c.tenure.Until()}
-}
-
 func (c *Court) ask(juror *contact, key uint64, now clock.Time) {
-	a := c.newAsk(key, now)
+	a := ask{key: key, lease: c.tenure.length, at: now}
 	if juror.ID == c.config.Juror.ID && c.vouch(link.Peer{Identity: c.links.Identity(), Instance: c.links.Instance()}, a, now) {
 		c.takeVoucher(juror.ID, a, now)
 	}
@@ -131,7 +127,7 @@ func (c *Court) takeVoucher(id uint64, a ask, now clock.Time) {
 	if a.key == 0 {
 		c.rollCall.quiet = 0
 		c.endRollCallIfAnswered(now)
-	} else if c.tenure.takeVoucher(id, a, now) {
+	} else if c.tenure.takeVoucher(id, a.key, a.at, now) {
 		c.links.Renew(c.tenure.Until(), now)
 	}
 }
@@ -166,12 +162,12 @@ func (c *Court) Met(s *link.Session, now clock.Time) {
 	if c.rollCall.awaits(c.contacts[s.Juror().ID]) {
 		c.send(s, ask{at: now})
 	}
-	if !c.DirectoryIsLate(now) || !c.mayAsk(now) {
+	if !c.DirectoryIsLate(now) || now >= c.tenure.Until() {
 		return
 	}
 	for _, jury := range c.tenure.juries() {
 		if slices.Contains(jury.Jurors, s.Juror().ID) {
-			c.send(s, c.newAsk(jury.Key, now))
+			c.send(s, ask{key: jury.Key, lease: c.tenure.length, at: now})
 		}
 	}
 }

@@ -163,33 +163,21 @@ func (t *Tenure) jurors() []uint64 {
 }
 
 // takeVoucher reports whether a juror's answer to an ask has extended the lease.
-func (t *Tenure) takeVoucher(juror uint64, a ask, now clock.Time) bool {
+func (t *Tenure) takeVoucher(juror, key uint64, askedAt, now clock.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	end := t.rideEnd()
 	for _, p := range t.panels {
-		if seat := slices.Index(p.Jurors, juror); seat >= 0 && p.Key == a.key {
-			p.vouched[seat] = max(p.vouched[seat], a.at)
+		if seat := slices.Index(p.Jurors, juror); seat >= 0 && p.Key == key {
+			p.vouched[seat] = max(p.vouched[seat], askedAt)
 		}
 		end = min(end, p.extendsTo(t.length))
 	}
-	if counts := now < t.end || a.lapsed && t.resumable(now); !counts || end <= t.end {
+	if now >= t.end || end <= t.end {
 		return false
 	}
 	t.end = end
 	return true
-}
-
-// mayResume reports whether vouchers could make a lapsed lease run again.
-func (t *Tenure) mayResume(now clock.Time) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.resumable(now)
-}
-
-// resumable is false during a change, which may be claiming a name that has since had another holder.
-func (t *Tenure) resumable(now clock.Time) bool {
-	return !t.ended && len(t.panels) == 1 && now < t.rideEnd()
 }
 
 // extendsTo returns the time until which most of the jury has vouched, or 0.

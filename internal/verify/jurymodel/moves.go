@@ -110,13 +110,12 @@ func (t *stepper) replacements() {
 // vouchers are rule 2.
 func (t *stepper) vouchers() {
 	h := &t.from.holder
-	t.try("the holder pauses past its lease", nobody, nobody, func(s *state) bool { s.holder.slept = true; return true })
 	for _, gives := range t.lasts(leaseTicks, voucherMargin) {
 		t.try("the holder asks its jurors", nobody, nobody, func(s *state) bool {
 			if s.holder.ask = gives; t.has(voucherForItsAsk) {
 				s.holder.votes = [2]set{}
 			}
-			return t.mayExtend(h)
+			return h.lease > 0 || !t.has(extendWhileRunning)
 		})
 	}
 	for token := h.token; token <= h.sent && h.ask > 0; token++ {
@@ -148,11 +147,6 @@ func (t *stepper) refuses(j, token uint8) bool {
 	return true
 }
 
-func (c *config) mayExtend(h *holder) bool {
-	paused, changing := h.slept && c.has(noneAfterPause), h.sent > h.token && c.has(noneInAChange)
-	return h.lease > 0 || !paused && !changing
-}
-
 func (c *config) extend(s *state) bool {
 	h := &s.holder
 	before, after := h.votes[0].mostOf(c.juries[h.token]), h.votes[1].mostOf(c.juries[h.sent])
@@ -163,7 +157,7 @@ func (c *config) extend(s *state) bool {
 	if h.sent > h.token {
 		enough = (before || !c.has(bothOld)) && (after || !c.has(bothNew))
 	}
-	if !enough || !c.mayExtend(h) {
+	if !enough || h.lease == 0 && c.has(extendWhileRunning) {
 		return false
 	}
 	gives := h.ask
@@ -287,7 +281,7 @@ func (t *stepper) forgetting() {
 	}
 	t.try("the quiet time ends", nobody, nobody, func(s *state) bool {
 		s.directory.quiet = false
-		s.history.missed = past.missed || !h.slept && !s.listsHolder() && !d.knows && t.has(quietTime)
+		s.history.missed = past.missed || h.lease > 0 && !s.listsHolder() && !d.knows && t.has(quietTime)
 		return d.quiet && d.wait == 0
 	})
 	t.try("the holder reads the era, and sends a claim", nobody, h.sent, func(s *state) bool {
@@ -375,5 +369,5 @@ func (t *stepper) finding() {
 	}
 	open("the directory opens, since it has been found", awaited == 0 || awaited != roll && !t.has(allReport))
 	open("the directory opens after the ride-out time", t.ride > 0 && d.closure == 0)
-	open("an operator opens the directory, since the holder has stopped", h.slept && h.renewal == 0)
+	open("an operator opens the directory, since the holder has stopped", h.lease == 0 && h.renewal == 0)
 }

@@ -14,8 +14,7 @@ const (
 	voucherFromAsking
 	voucherForItsAsk
 	voucherMargin
-	noneAfterPause
-	noneInAChange
+	extendWhileRunning
 	withinRide
 	rideMargin
 	markAfterLease
@@ -93,8 +92,7 @@ var removals = []struct {
 	{voucherFromAsking, "2: vouchers count from their arrival", steady, noOldEpoch},
 	{voucherForItsAsk, "2: a voucher counts for a later ask", steady, noOldEpoch},
 	{voucherMargin, "2: vouchers allow for no drift", steady, noOldEpoch},
-	{noneAfterPause, "2: vouchers revive a lease after a pause past its end", steady, pauseIsFenced},
-	{noneInAChange, "2: vouchers revive a lease during a change of jury", wiped, noOldEpoch},
+	{extendWhileRunning, "2: vouchers revive a lapsed lease", steady, pauseIsFenced},
 	{withinRide, "2: vouchers count after the ride-out time", riding, noOldEpoch},
 	{rideMargin, "2: the ride-out time allows for no drift", riding, noOldEpoch},
 	{lapsedHolderWaits, "2: a holder that has lost its jury starts anew", steady, outageKeepsState},

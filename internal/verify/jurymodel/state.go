@@ -37,7 +37,6 @@ type holder struct {
 	// incarnation is that of its epoch, and answered that of the answer. Both count the losses before it.
 	incarnation, answered uint8
 	quit                  bool // it has dropped its state
-	slept                 bool // it has paused past the end of its lease, or has stopped
 
 	ask   uint8  // what the open ask would give
 	votes [2]set // the vouchers on their way, for token and for token+1
@@ -85,8 +84,8 @@ type history struct {
 	newcomerLease uint8
 	written       uint8 // the holder's last token that any directory has had
 	forgettings   uint8
-	doomed        bool // the holder was marked and had paused past its lease, with no replacement on its way
-	missed        bool // a quiet time ended while a directory that knew of no loss lacked a holder that its jury could extend, which is not back yet
+	doomed        bool // the holder was marked and had no lease, with no replacement on its way
+	missed        bool // a quiet time ended while a directory that knew of no loss lacked a holder whose lease was running, which is not back yet
 	told          set  // the jurors that have seen the successor since
 	grace         uint8
 }
@@ -139,7 +138,6 @@ func (s *state) outdated() bool {
 func (c *config) settle(s *state) {
 	h, d := &s.holder, &s.directory
 	h.quit = h.quit || h.lease == 0 && !c.has(lapsedHolderWaits)
-	h.slept = h.slept && h.lease == 0
 	if h.renewal == 0 {
 		h.renewed = false
 	}
@@ -152,7 +150,7 @@ func (c *config) settle(s *state) {
 	if c.forgettings > 0 {
 		return
 	}
-	if d.marked && d.token == h.token && h.sent == h.token && h.slept && !h.renewed {
+	if d.marked && d.token == h.token && h.sent == h.token && h.lease == 0 && !h.renewed {
 		s.history.doomed = true
 	}
 	if h.token > 0 && c.has(newKey) {

@@ -39,22 +39,10 @@ var juryMutants = []policyMutant{
 		{"jury/tenure.go", "needed := majority(p.Jurors)", "needed := max(majority(p.Jurors)-1, 1)"},
 	}},
 	{"vouchers count from the asking", "TestNoNameIsFreedWhileAVoucherRuns", []patch{
-		{"jury/tenure.go", "max(p.vouched[seat], a.at)", "now"},
+		{"jury/tenure.go", "max(p.vouched[seat], askedAt)", "now"},
 	}},
-	{"a voucher from before a pause does not count", "TestAPausePastTheLeaseIsFencedWithNoDirectory", []patch{
-		{"jury/tenure.go", "a.lapsed && ", ""},
-	}},
-	{"no asks after a pause past the lease", "TestAPausePastTheLeaseIsFencedWithNoDirectory", []patch{
-		{"jury/lapse.go", "c.wokeAt >= c.tenure.Until()", "false"},
-	}},
-	{"a lapsed lease runs again", "TestAFleetWithNoDirectoryGoesOnAfterAStall", []patch{
-		{"jury/tenure.go", "return !t.ended && ", "return false && "},
-	}},
-	{"but not during a change", "TestALeaseThatLapsesInAChangeWaitsForTheDirectory", []patch{
-		{"jury/tenure.go", " && len(t.panels) == 1", ""},
-	}},
-	{"no voucher for a lapsed holder while the directory answers", "TestAHolderThatHearsNothingLosesItsName", []patch{
-		{"jury/juror.go", "if a.lapsed && ", "if false && "},
+	{"vouchers extend only a running lease", "TestAPausePastTheLeaseIsFencedWithNoDirectory", []patch{
+		{"jury/tenure.go", "now >= t.end || end <= t.end", "t.ended || end <= t.end"},
 	}},
 	{"the ride-out time", "TestAJuryExtendsALeaseForSixHoursAndNoLonger", []patch{
 		{"jury/tenure.go", "clock.Shorten(RideOut)", "RideOut"},
