@@ -35,6 +35,7 @@ type Court struct {
 
 	juror  juror
 	docket docket
+	guests guests
 }
 
 // New returns a court, which needs Start.

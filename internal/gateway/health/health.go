@@ -67,6 +67,8 @@ type Holder struct {
 	Leaving, Delisted bool
 	// Crashed means that it has sent a wire.Crashed.
 	Crashed bool
+	// EndedInCall means that it was lost in a call that it had announced to some gateway.
+	EndedInCall bool
 	// Foreign means that it is another cell's, and gets no new work.
 	Foreign bool
 	// Unlisted counts the stages of its machine that the gateway does not list.
@@ -80,7 +82,7 @@ type Holder struct {
 	Reason  string
 	// Barred is the reason for that verdict, or "".
 	Barred string
-	// ServingSince is when the holder last came back, with nothing to do.
+	// ServingSince is when the holder last came back, with nothing to do. Package placement may put it earlier.
 	ServingSince clock.Time
 	// Speed is its engine's as a multiple of the stage's mean, or 0 if that is unknown. Package placement keeps it.
 	Speed float64
