@@ -160,7 +160,7 @@ func (d *Detector) timedOut(h *Holder, now clock.Time) bool {
 	if h.unanswered < d.answerTime(h) || min(h.Link.Silence(now), leased) < d.timeout(h) {
 		return false
 	}
-	lost := h.inquiry.finding() == link.Unreached || min(d.cutFor(h, now), leased) >= d.strain.stretch(cutTime)
+	lost := d.unreached(h, now) || min(d.cutFor(h, now), leased) >= d.strain.stretch(cutTime)
 	return lost && (h.Link.Running() == 0 || d.HasPeer(h))
 }
 

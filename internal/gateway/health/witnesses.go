@@ -174,6 +174,14 @@ func (d *Detector) witnesses(suspect *Holder) *contact {
 	return &d.elsewhere
 }
 
+// unreached reports whether witnesses bear a silence out. If the gateway heard nobody for much of that, their short
+// dial is all the evidence, so the suspect first gets time to answer.
+func (d *Detector) unreached(h *Holder, now clock.Time) bool {
+	q, backAt := h.inquiry, d.witnesses(h).since
+	justBack := backAt-q.openedAt > d.config.Permit && now-backAt < 2*d.answerTime(h)
+	return q.finding() == link.Unreached && !justBack
+}
+
 // cutFor is how long a suspect has been silent while nothing showed the gateway to be cut off itself. One that
 // hears only its own machine cannot tell, unless it fails to renew its lease too. It must act in time for a real loss.
 func (d *Detector) cutFor(h *Holder, now clock.Time) time.Duration {

@@ -226,7 +226,13 @@ func TestGatewaysLossyCableExcusesNoFrozenMachineForLong(t *testing.T) {
 // TCP tries again too seldom to find a short gap between two cuts.
 func TestStreamsGoOnInEachGapOfAFlappingCable(t *testing.T) {
 	t.Parallel()
-	const length, gap = 1300 * time.Millisecond, 200 * time.Millisecond
+	goOnInEachGap(t, 1300*time.Millisecond)
+	goOnInEachGap(t, 1500*time.Millisecond) // TCP's own timer misses these gaps
+}
+
+func goOnInEachGap(t *testing.T, length time.Duration) {
+	t.Helper()
+	const gap = 200 * time.Millisecond
 	var worst time.Duration
 	for seed := range uint64(10) {
 		r := loneGateway(seed, 3, false, longLease)

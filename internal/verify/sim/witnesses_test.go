@@ -130,3 +130,18 @@ func TestSeededLossesOfAZoneKeepEveryPromise(t *testing.T) {
 		}
 	}
 }
+
+// The stage misses the witnesses' dial, and TCP brings its connection back a little after the others.
+func TestAHiccupAtTheEndOfAGatewaysCutCostsNoWork(t *testing.T) {
+	for seed := range uint64(5) {
+		s := withJuries(t, seed, 1, oneStage)
+		stage, gateway := s.at(s.crowd(6, 200)[0], 0), s.gateway()
+		s.after(980*time.Millisecond, s.block(stage, gateway))
+		heal := s.network.partition(&cut{blocks: around(gateway)})
+		s.runFor(830 * time.Millisecond)
+		s.freezeFor(stage, betweenTurns, 110*time.Millisecond)
+		heal()
+		s.finish()
+		s.expect(gateway.owner.Counts().Evictions == 0, "measured: seed %d: the stage lost its work", seed)
+	}
+}
