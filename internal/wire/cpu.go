@@ -23,6 +23,8 @@ type CPU struct {
 	Queued bool
 	// Stopped means that it was often kept from running at all, as by a hypervisor or a quota.
 	Stopped bool
+	// Stalled means that it was so at least once.
+	Stalled bool
 }
 
 // Short reports whether the process wants much more CPU than it gets.
@@ -33,4 +35,5 @@ func (m *CPU) fields(c *codec.Codec) {
 	c.Float(&m.Waited)
 	c.Bool(&m.Queued)
 	c.Bool(&m.Stopped)
+	c.Bool(&m.Stalled)
 }

@@ -99,7 +99,7 @@ type Holder struct {
 	deadLinks                         []*deadLink // that it reports
 	isolatedUntil                     clock.Time
 	knownSlow                         bool // the log has said so since it last served
-	costlySince                       clock.Time
+	costlySince, shortSince           clock.Time
 	slowUntil, leftUntil, brokenUntil clock.Time
 }
 
@@ -112,6 +112,7 @@ type domain struct {
 	inquiry           *inquiry   // the latest
 	timedAt           clock.Time // when it last sent a heartbeat, or answered a poll for another's sake
 	strained          bool       // at the latest count
+	stalledUntil      clock.Time // see getsMoreCPU
 	strainedUntil     clock.Time
 	lossAt            clock.Time // when a packet of its was last lost
 	delayedAt         clock.Time // see judgeNetwork

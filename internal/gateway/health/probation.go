@@ -82,7 +82,7 @@ func (h *Holder) betterThan(other *Holder, now clock.Time) bool {
 	return h.Verdict == Serving && now >= h.slowUntil && h.Report.CPUWait < maxFitWait
 }
 
-// betterElsewhere reports whether most of a holder's peers are better, apart from those that share its trouble and its zone.
+// betterElsewhere reports whether enough of a holder's peers are better, apart from those that share its trouble and its zone.
 // In a shortage of the whole fleet a few always seem so, and all work would be herded from one to the next.
 func (d *Detector) betterElsewhere(h *Holder, now clock.Time) bool {
 	lead := 0
@@ -90,7 +90,7 @@ func (d *Detector) betterElsewhere(h *Holder, now clock.Time) bool {
 		switch {
 		case other == h || other.Verdict > Slow && other.Verdict != Suspect:
 		case other.betterThan(h, now):
-			lead++
+			lead += h.wellWeight(now)
 		case !h.failsWith(other) || now >= max(other.slowUntil, other.leftUntil):
 			lead--
 		}

@@ -17,12 +17,20 @@ const (
 	// are shorter than slowCall are too noisy to compare.
 	costFactor = 10
 	slowCall   = 15 * time.Millisecond
+	// shortageShows is how long a shortage of the whole fleet takes to show on nearly every machine.
+	shortageShows = 300 * time.Millisecond
 	// costlyTime is how long calls must stay slow, so that one stall does not count.
 	costlyTime = 200 * time.Millisecond
 )
 
 // judgeSpeed takes a holder's report.
 func (d *Detector) judgeSpeed(h *Holder, now clock.Time) {
+	if now >= max(h.slowUntil, h.leftUntil) {
+		h.shortSince = 0
+	}
+	if h.Report.CPU.Stalled {
+		h.domain.stalledUntil = now + wire.Probation
+	}
 	if !d.costly(h) {
 		h.costlySince = 0
 	} else if h.costlySince == 0 {
@@ -42,14 +50,28 @@ func (d *Detector) judgeSpeed(h *Holder, now clock.Time) {
 // noteShortage takes a holder's report that some are short of CPU. They are no place for others' work, even if they keep their own.
 func (d *Detector) noteShortage(h *Holder, now clock.Time, short ...*Holder) {
 	for _, other := range short {
-		other.slowUntil = now + wire.Probation
+		other.shortSince, other.slowUntil = cmp.Or(other.shortSince, now), now+wire.Probation
 	}
-	if d.standsOut(h, func(other *Holder) bool { return 2*other.Report.CPU.Waited <= h.Report.CPU.Waited }, now) {
+	if d.standsOut(h, func(other *Holder) bool { return other.getsMoreCPU(h, now) }, now) {
 		d.markSlow(wire.Probation, now, short...)
 	}
 }
 
-// standsOut reports whether most machines are free of a holder's trouble, apart from those in its zone.
+// wellWeight is how many machines in trouble count as one that is well. Once a shortage has lasted, those that have
+// not shown it are no longer well by chance, and a quarter of the fleet is enough. Fewer could not carry its work.
+func (h *Holder) wellWeight(now clock.Time) int {
+	if h.shortSince > 0 && now-h.shortSince >= shortageShows {
+		return 3
+	}
+	return 1
+}
+
+// getsMoreCPU counts any recent stall against a machine. A holder sees those only if a timer is due, so equal machines report unequal waits.
+func (h *Holder) getsMoreCPU(short *Holder, now clock.Time) bool {
+	return now >= max(h.slowUntil, h.domain.stalledUntil) && 2*h.Report.CPU.Waited <= short.Report.CPU.Waited
+}
+
+// standsOut reports whether enough machines are free of a holder's trouble, apart from those in its zone.
 // It goes only by those that have just been heard, since an older report may be from before a trouble of all.
 func (d *Detector) standsOut(h *Holder, well func(*Holder) bool, now clock.Time) bool {
 	if now < h.leftUntil { // with no work, it cannot be compared
@@ -68,7 +90,7 @@ func (d *Detector) standsOut(h *Holder, well func(*Holder) bool, now clock.Time)
 	if better+alike == 0 {
 		d.wantsCandidates = true
 	}
-	return better > alike
+	return h.wellWeight(now)*better > alike
 }
 
 func (h *Holder) failsWith(other *Holder) bool {

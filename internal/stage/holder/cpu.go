@@ -61,6 +61,7 @@ func (m *cpuMeter) reading() wire.CPU {
 	}
 	all.Used /= cpuSamples
 	all.Waited /= cpuSamples
+	all.Stalled = m.stalled[0] || m.stalled[1]
 	return all
 }
 

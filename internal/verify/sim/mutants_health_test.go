@@ -5,7 +5,7 @@ var healthMutants = []policyMutant{
 		{"../endpoint/link/witness.go", "case f.reached:", "case false:"},
 	}},
 	{"a witness that does not", "TestLosingAThirdOfTheMachinesCostsWhatLosingOneDoes", []patch{
-		{"gateway/health/silence.go", "h.inquiry.finding() == link.Unreached || ", ""},
+		{"gateway/health/silence.go", "d.unreached(h, now) || ", ""},
 	}},
 	{"a replacement that was lost too", "TestARebuildLeavesAMachineThatWasLostToo", []patch{
 		{"gateway/health/silence.go", "h.suspect && h.HeardAt < other.suspectedAt", "false"},
@@ -55,6 +55,15 @@ var healthMutants = []policyMutant{
 	{"acknowledgements that wait for a heartbeat", "TestASlowHeartbeatCarriesTheAcknowledgementOfItsPermit", []patch{
 		{"../endpoint/link/session.go", "s.speaksBy = by", ""},
 	}},
+	{"time to answer after the gateway's own cut", "TestAHiccupAtTheEndOfAGatewaysCutCostsNoWork", []patch{
+		{"gateway/health/witnesses.go", "now-backAt < 2*d.answerTime(h)", "false"},
+	}},
+	{"a few well machines are enough", "TestAStarvedMajorityLosesItsWork", []patch{
+		{"gateway/health/slow.go", "return 3", "return 1"},
+	}},
+	{"a machine that has stalled is no better", "TestThrottlingEveryMachineMovesLittleWork", []patch{
+		{"gateway/health/slow.go", "if h.Report.CPU.Stalled {", "if false {"},
+	}},
 	{"slow verdict", "TestStarvedMachineLosesItsWork", []patch{
 		{"gateway/health/health.go", "d.judgeSpeed(h, now)", ""},
 	}},
@@ -62,7 +71,7 @@ var healthMutants = []policyMutant{
 		{"gateway/health/health.go", "d.judgeNetwork(h, now)", ""},
 	}},
 	{"a comparison with other machines", "TestTroubleOfTheWholeFleetEvictsNobodyAndPasses", []patch{
-		{"gateway/health/slow.go", "return better > alike", "return true"},
+		{"gateway/health/slow.go", "return h.wellWeight(now)*better > alike", "return true"},
 	}},
 	{"a probation that doubles", "TestZoneThatKeepsFailingIsTrustedLaterEachTime", []patch{
 		{"gateway/health/probation.go", "2*p.length", "p.length"},
