@@ -178,7 +178,7 @@ func (d *Detector) witnesses(suspect *Holder) *contact {
 // dial is all the evidence, so the suspect first gets time to answer.
 func (d *Detector) unreached(h *Holder, now clock.Time) bool {
 	q, backAt := h.inquiry, d.witnesses(h).since
-	justBack := backAt-q.openedAt > d.config.Permit && now-q.askedAt < 2*d.answerTime(h)
+	justBack := backAt-q.openedAt > d.config.Permit && now < min(q.askedAt+2*d.answerTime(h), q.openedAt+cutTime)
 	return q.finding() == link.Unreached && !justBack
 }
 

@@ -22,8 +22,8 @@ func TestCPUMeterTellsLastingShortagesFromStalls(t *testing.T) {
 		"a hog has just begun":        {[]sample{calm, squeezed, squeezed}, wire.CPU{Used: 0.33, Waited: 0.55}, 16 * time.Millisecond},
 		"a hog goes on":               {[]sample{calm, squeezed, squeezed, squeezed}, wire.CPU{Used: 0.2, Waited: 0.8, Queued: true}, 16 * time.Millisecond},
 		"a hog has just ended":        {[]sample{squeezed, squeezed, squeezed, calm}, wire.CPU{Used: 0.33, Waited: 0.55}, time.Millisecond},
-		"time is stolen":              {[]sample{stolen, stolen, stolen}, wire.CPU{Used: 0.2, Waited: 0.55, Stopped: true}, 11 * time.Millisecond},
-		"one long stall":              {[]sample{calm, calm, {1000, 10, 0, 990}}, wire.CPU{Used: 0.4, Waited: 0.36}, sampleTime},
+		"time is stolen":              {[]sample{stolen, stolen, stolen}, wire.CPU{Used: 0.2, Waited: 0.55, Stopped: true, Stalled: true}, 11 * time.Millisecond},
+		"one long stall":              {[]sample{calm, calm, {1000, 10, 0, 990}}, wire.CPU{Used: 0.4, Waited: 0.36, Stalled: true}, sampleTime},
 		"long calls make timers late": {[]sample{{40, 40, 0, 35}, {40, 40, 0, 35}, {40, 40, 0, 35}}, wire.CPU{Used: 1}, 0},
 	} {
 		var m cpuMeter

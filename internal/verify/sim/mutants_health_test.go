@@ -56,7 +56,7 @@ var healthMutants = []policyMutant{
 		{"../endpoint/link/session.go", "s.speaksBy = by", ""},
 	}},
 	{"time to answer after the gateway's own cut", "TestAHiccupAtTheEndOfAGatewaysCutCostsNoWork", []patch{
-		{"gateway/health/witnesses.go", "now-q.askedAt < 2*d.answerTime(h)", "false"},
+		{"gateway/health/witnesses.go", "justBack := ", "justBack := false && "},
 	}},
 	{"a few well machines are enough", "TestAStarvedMajorityLosesItsWork", []patch{
 		{"gateway/health/slow.go", "return 3", "return 1"},
