@@ -34,6 +34,12 @@ func (m *CPU) fields(c *codec.Codec) {
 	c.Float(&m.Used)
 	c.Float(&m.Waited)
 	c.Bool(&m.Queued)
-	c.Bool(&m.Stopped)
-	c.Bool(&m.Stalled)
+	var stalls uint8 // Stopped implies Stalled, so they share a byte
+	if m.Stopped {
+		stalls = 2
+	} else if m.Stalled {
+		stalls = 1
+	}
+	c.Uint8(&stalls)
+	m.Stopped, m.Stalled = stalls > 1, stalls > 0
 }
