@@ -34,12 +34,5 @@ func (m *CPU) fields(c *codec.Codec) {
 	c.Float(&m.Used)
 	c.Float(&m.Waited)
 	c.Bool(&m.Queued)
-	var stalls uint8 // Stopped implies Stalled, so they share a byte
-	if m.Stopped {
-		stalls = 2
-	} else if m.Stalled {
-		stalls = 1
-	}
-	c.Uint8(&stalls)
-	m.Stopped, m.Stalled = stalls > 1, stalls > 0
+	c.Flags(&m.Stopped, &m.Stalled)
 }
