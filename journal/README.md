@@ -32,6 +32,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Zones that slow down, flap or fail in turn](troubled-zones.md)
 - [Judging a bad request by evidence](evidence.md)
 - [Seeing a large process exit at once](quick-exits.md)
+- [A fleet in which everything is late](a-late-fleet.md)
 
 ## Copies, memory and admission
 
@@ -56,6 +57,8 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Large state, and conversations between turns](catching-up.md)
 - [Dividing the fleet into cells](dividing-into-cells.md)
 - [Second faults, and what no copy can cover](second-faults.md)
+- [Tiers](tiers.md)
+- [Keeping batches under churn](batches-under-churn.md)
 
 ## The directory
 
@@ -84,6 +87,8 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [One writer for many streams](shared-writers.md)
 - [Sharing connections and body memory among keys](sharing-the-http-layer.md)
 - [Timing out long requests in HAProxy](load-balancer.md)
+- [A cheaper way through the proxy](front-door.md)
+- [When a resume's search may end](searches.md)
 
 ## Models and engines
 
@@ -138,6 +143,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [The rebuilt policy on separate machines](separate-machines.md)
 - [Measuring Dynamo and Ray Serve](comparing-with-serving-systems.md)
 - [Calls, windows and copies at a real model's sizes](real-sizes.md)
+- [2,000 stages and 100,000 streams](full-size-run.md)
 
 ## The code and the manual
 
