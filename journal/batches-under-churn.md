@@ -35,4 +35,12 @@ No run went below 25%. The moves themselves are the likely cause: 280 a second c
 
 After a pause that outlasts its lease, a gateway is a new instance, and routes each stream again. It came to them in its usual round, over 200 ms. It now tries them all at every look. In the simulator, the last of 60 streams goes on after 41 ms in place of 258.
 
+With real processes, 160 stages and 600 streams on a quiet host of 32 cores, the last stream went on so many ms after the gateway woke:
+
+| Pause | Before (992cefde) | After, with other changes between |
+| --- | --: | --: |
+| 3 s, twice | 370; 347 | 180; 219 |
+| 6 s | 459 | 257 |
+| 10 s, by when stages have freed the state | 740 | 628 |
+
 The first form also waited until a stream's holders had answered. Its mutant showed that this changed nothing, since a resume binds where its cursor says in any case. So that wait went, and so did the older one for holders in another cell.
