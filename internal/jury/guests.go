@@ -144,3 +144,16 @@ func (c *Court) Listed() (records []directory.Record) {
 	}
 	return records
 }
+
+// knows also holds for a holder whose new name the watch has yet to report. It has work, and needs a jury at once.
+func (d *docket) knows(holder link.Peer) bool {
+	if d.entries[holder.Name] != nil {
+		return true
+	}
+	for _, e := range d.entries {
+		if e.Instance == holder.Instance {
+			return true
+		}
+	}
+	return false
+}

@@ -42,7 +42,7 @@ func newJuror() juror {
 func (c *Court) vouch(holder link.Peer, a ask, now clock.Time) bool {
 	j, incarnation := &c.juror, holder.Epoch.Incarnation
 	if a.key == 0 { // one that does not watch a name would never see its mark
-		return c.docket.entries[holder.Name] != nil
+		return c.docket.knows(holder)
 	}
 	if _, refused := j.refused[a.key]; refused || c.docket.hasSuccessor(holder) {
 		return false

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // restart starts a dead process's successor. A stage's has the same address.
@@ -160,4 +162,35 @@ func TestAWipeJustAfterAMoveLeavesTheDirectoryOpen(t *testing.T) {
 	s.directory.wipe()
 	s.runFor(5 * time.Second)
 	s.expect(s.now >= s.directory.closedUntil && s.restarts == 0, "measured: the directory is still closed")
+}
+
+func TestAGuestGetsAJuryBeforeGatewaysSeeItsName(t *testing.T) {
+	s := withJuries(t, 1, 3, replicas(1))
+	s.after(4*time.Second, s.directory.outage())
+	s.processes[0].die(false)
+	stage := s.restart(s.processes[0])
+	s.after(8*time.Second, loseDirectory(s.world, stage))
+	s.runFor(8 * time.Second)
+	s.after(2*retryEvery, forAll(s.liveGateways(), func(p *process) func() { return raise(&p.view.stale, 1) }))
+	s.await("its name", stage.hasItsName)
+	named := s.now
+	s.await("its jury", func() bool { return len(stage.lease.jury.Jurors) == 3 })
+	s.expect(s.now-named < retryEvery, "measured: it had no jury for %v", s.now-named)
+}
+
+func TestTheDirectoryGoesJustAsAGuestGetsItsName(t *testing.T) {
+	s := withJuries(t, 1, 3, replicas(2), oneStage)
+	heal := s.directory.outage()
+	s.processes[0].die(false)
+	stage := s.restart(s.processes[0])
+	s.runFor(4 * time.Second)
+	s.crowd(12, 900)
+	heal()
+	s.await("its name", stage.hasItsName)
+	s.directory.outage()
+	var verdict error
+	if s.runUntil(2*s.lease, func() bool { return !stage.isLeased() && stage.holder.Live() > 0 }) {
+		verdict = errors.New("its lease lapsed under its streams")
+	}
+	known.Fails(t, "new-name-has-no-jury", verdict)
 }

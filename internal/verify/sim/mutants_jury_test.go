@@ -113,6 +113,9 @@ var juryMutants = []policyMutant{
 	{"reporting exits again", "TestAJurorThatExitedInAWipeKeepsNoNameReserved", []patch{
 		{"jury/docket.go", "c.juror.repeatExitsFor(change.Name, now)", ""},
 	}},
+	{"a jury for a name that is not listed yet", "TestAGuestGetsAJuryBeforeGatewaysSeeItsName", []patch{
+		{"jury/guests.go", "e.Instance == holder.Instance", "false && e.shown"},
+	}},
 	{"every juror must find the directory", "TestADirectoryThatHasForgottenWaitsForTheFleet", []patch{
 		{"jury/jury.go", "len(union(r.Awaited, r.Done)) == len(r.Done)", "len(r.Done) > 0"},
 	}},
