@@ -184,9 +184,11 @@ func TestTheDirectoryGoesJustAsAGuestGetsItsName(t *testing.T) {
 	s.processes[0].die(false)
 	stage := s.restart(s.processes[0])
 	s.runFor(4 * time.Second)
-	s.crowd(12, 900)
 	heal()
 	s.await("its name", stage.hasItsName)
+	for range 12 {
+		s.newClient(0, 10, 400)
+	}
 	s.directory.outage()
 	var verdict error
 	if s.runUntil(2*s.lease, func() bool { return !stage.isLeased() && stage.holder.Live() > 0 }) {
