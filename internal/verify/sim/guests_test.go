@@ -179,7 +179,7 @@ func TestAGuestGetsAJuryBeforeGatewaysSeeItsName(t *testing.T) {
 }
 
 func TestTheDirectoryGoesJustAsAGuestGetsItsName(t *testing.T) {
-	s := withJuries(t, 1, 3, replicas(2), oneStage)
+	s := withJuries(t, 1, 3, replicas(1), oneStage)
 	heal := s.directory.outage()
 	s.processes[0].die(false)
 	stage := s.restart(s.processes[0])
