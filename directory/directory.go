@@ -52,6 +52,8 @@ type Record struct {
 	// Extensible is for Claim. It lets a jury extend the lease, and has the lease go on under a new epoch
 	// if the directory forgets it. All who claim a name must agree on this.
 	Extensible bool
+	// Nominate is for such a Claim too, and may be nil. It returns the lease's first jurors, just before they are written.
+	Nominate func() []uint64 `json:"-"`
 }
 
 // Entry is a record with the load that its holder last reported.

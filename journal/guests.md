@@ -33,6 +33,7 @@ Proofs are for one name, so every session used to hang up and greet again. After
 - **So did one that had ignored a juror's exit.** A restarted gateway reported that before the others had closed the directory. It now repeats the report when it sees a guest listed.
 - **A gateway that lost the directory halfway through its start never served,** since only the lack of a first view made it a guest. It now goes on checking that the directory answers until it has started.
 - **A guest had no jury for 7 s after it got its name.** Gateways ignored a roll call under a name that they had not seen yet. They now go by the instance too.
+- **Guests that got their names 0.2 s before a second outage all lapsed,** and 9 steps ran twice. A jury took a roll call and a second write. A process that changes its name now names one in the claim, as the model's holder always has.
 - **A gateway counted as started only once it could serve,** so `baton start` hung if a stage was down too.
 
 ## What is left
@@ -40,4 +41,3 @@ Proofs are for one name, so every session used to hang up and greet again. After
 - A process at a new address, or a gateway with no saved view, waits for the directory.
 - A restarted gateway is in nobody's jury. If most restart, every lease lapses, and stages serve again as guests once their work has ended.
 - Until the directory returns, `baton status` shows a guest under its predecessor's name, and other gateways do not know of a guest gateway.
-- A new name has no jury until a second write, which is the known issue `new-name-has-no-jury`. Keeping the old name until then should end it.

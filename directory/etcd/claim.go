@@ -68,8 +68,16 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record) (*lea
 	}
 	token := rand.Text()[:16]
 	name, beat := d.keys.name(record.Name), d.keys.beat(record.Name, token)
+	var first jury.Jury
+	if record.Extensible && record.Nominate != nil {
+		first.Jurors = record.Nominate()
+	}
+	if len(first.Jurors) > 0 {
+		first.Key = newJuryKey()
+		beat += "." + encodeID(first.Key)
+	}
 	claim := txn.If(txn.Missing(name)).Then(
-		txn.Put(name, encodeRecord(record, era.Numbering, token, d.lease)), txn.Put(beat, heartbeat{lease: d.lease}.encode()))
+		txn.Put(name, encodeRecord(record, era.Numbering, token, d.lease)), txn.Put(beat, heartbeat{lease: d.lease, jurors: first.Jurors}.encode()))
 	if record.Extensible && !jury.IsGuestIn(record.Name, era.Incarnation) {
 		claim.Compare = append(claim.Compare, txn.Missing(d.keys.closed()))
 	}
@@ -100,7 +108,8 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record) (*lea
 		created = found.CreateRevision // an earlier try of this same claim got through
 	}
 	record.Epoch = directory.Epoch{Incarnation: era.Incarnation, Number: uint64(created) + era.Lift}
-	return d.startLease(ctx, era, record, token, sent), nil
+	held := &hold{name: record.Name, era: era, beat: beat, created: created, jurors: first.Jurors, epoch: record.Epoch, numbering: era.Numbering}
+	return d.startLease(ctx, held, record, token, sent), nil
 }
 
 // glance answers with one read if a name that was held a moment ago still is. Whoever waits for a name

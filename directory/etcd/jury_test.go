@@ -297,3 +297,16 @@ func TestAGuestThatStartsAnewStillWantsItsName(t *testing.T) {
 	b.must(err)
 	b.awaitName(guest, "a")
 }
+
+func TestAJuryThatAClaimNamesReservesTheName(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	dir := b.open(etcd.Config{})
+	held, err := dir.Claim(t.Context(), directory.Record{Name: "a", Extensible: true, Nominate: func() []uint64 { return []uint64{7} }})
+	b.must(err)
+	held.Abandon()
+	conformance.Eventually(t, "the name is reserved", func() bool {
+		names, _, _ := dir.Reserved(t.Context())
+		return slices.Contains(names, "a")
+	})
+}

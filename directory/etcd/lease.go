@@ -18,6 +18,7 @@ import (
 	"fernhollow.example/baton/directory/etcd/internal/relay"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/directory/internal/tenure"
+	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -49,10 +50,12 @@ type hold struct {
 	numbering format.Numbering
 }
 
-func (d *Directory) startLease(ctx context.Context, era *era, record directory.Record, token string, sent clock.Time) *lease {
-	created := int64(record.Epoch.Number - era.Lift)
-	l := &lease{Tenure: tenure.New(d.lease, sent), dir: d, claimed: record, token: token, written: created}
-	l.hold.Store(&hold{name: record.Name, era: era, beat: l.firstBeat(record.Name), created: created, epoch: record.Epoch, numbering: era.Numbering})
+func (d *Directory) startLease(ctx context.Context, h *hold, record directory.Record, token string, sent clock.Time) *lease {
+	l := &lease{Tenure: tenure.New(d.lease, sent), dir: d, claimed: record, token: token, written: h.created}
+	l.hold.Store(h)
+	if len(h.jurors) > 0 {
+		l.Account().Seat(jury.Jury{Key: juryKey(h.beat), Jurors: h.jurors})
+	}
 	l.meta.Store(&record.Meta)
 	l.nextMeta.Store(&record.Meta)
 	for _, member := range d.pool.members {
@@ -67,6 +70,8 @@ func (d *Directory) startLease(ctx context.Context, era *era, record directory.R
 	go l.keepRenewing(running, sent)
 	return l
 }
+
+func newJuryKey() uint64 { return rand.Uint64() | 1 }
 
 // firstBeat is also the start of the keys of all later ones.
 func (l *lease) firstBeat(name string) string { return l.dir.keys.beat(name, l.token) }
@@ -112,7 +117,7 @@ func (l *lease) renewOrReplace(ctx context.Context, load int) error {
 		if !gone && (err != nil || !l.readyToChangeJury(ctx)) {
 			return err
 		}
-		next, running := l.Account().BeginChange(rand.Uint64()|1, clock.Now())
+		next, running := l.Account().BeginChange(newJuryKey(), clock.Now())
 		if !running {
 			return err
 		}

@@ -45,6 +45,10 @@ func (n *Node) tryClaim(ctx context.Context, name string, leaves func(present st
 		entry.Instance, entry.Meta, askedAt = n.links.Instance(), n.meta(), now
 		entry.Juror, entry.Extensible = n.court.Juror(), n.config.Reclaim
 	})
+	entry.Nominate = func() (jurors []uint64) {
+		n.Inspect(func(now clock.Time) { jurors = n.court.Nominate(now) })
+		return jurors
+	}
 	lease, err := n.config.Directory.Claim(ctx, entry)
 	if err != nil {
 		return err

@@ -30,7 +30,8 @@ type Court struct {
 
 	tenure   *Tenure // nil while the process has no name
 	contacts map[uint64]*contact
-	askAt    clock.Time // when to see whether the renewal is late
+	nominees map[uint64]*contact // of the instance's claims
+	askAt    clock.Time          // when to see whether the renewal is late
 	rollCall rollCall
 
 	juror  juror
@@ -49,11 +50,15 @@ func (c *Court) Juror() directory.Juror { return c.config.Juror }
 // Start gives the court the links of a new instance.
 func (c *Court) Start(links *link.Table) {
 	c.links, c.tenure, c.contacts = links, nil, map[uint64]*contact{}
+	c.nominees = map[uint64]*contact{}
 	links.SetCourt(c, c.config.Juror, c.config.Address)
 }
 
 // Hold gives the court the tenure of the instance's present name.
-func (c *Court) Hold(tenure *Tenure) { c.tenure, c.askAt, c.rollCall = tenure, 0, rollCall{} }
+func (c *Court) Hold(tenure *Tenure) {
+	c.keepNominees()
+	c.tenure, c.askAt, c.rollCall = tenure, 0, rollCall{}
+}
 
 // Tick does what has come due. Call it after every event, and at Deadline.
 func (c *Court) Tick(now clock.Time) {

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // restart starts a dead process's successor. A stage's has the same address.
@@ -176,6 +174,7 @@ func TestAGuestGetsAJuryBeforeGatewaysSeeItsName(t *testing.T) {
 	named := s.now
 	s.await("its jury", func() bool { return len(stage.lease.jury.Jurors) == 3 })
 	s.expect(s.now-named < retryEvery, "measured: it had no jury for %v", s.now-named)
+	s.expect(!s.runUntil(2*s.lease, func() bool { return len(stage.lease.jury.Jurors) < 3 }), "measured: its roll call has unseated them")
 }
 
 func TestTheDirectoryGoesJustAsAGuestGetsItsName(t *testing.T) {
@@ -190,9 +189,5 @@ func TestTheDirectoryGoesJustAsAGuestGetsItsName(t *testing.T) {
 		s.newClient(0, 10, 400)
 	}
 	s.directory.outage()
-	var verdict error
-	if s.runUntil(2*s.lease, func() bool { return !stage.isLeased() && stage.holder.Live() > 0 }) {
-		verdict = errors.New("its lease lapsed under its streams")
-	}
-	known.Fails(t, "new-name-has-no-jury", verdict)
+	s.expect(!s.runUntil(2*s.lease, func() bool { return !stage.isLeased() }), "measured: its lease lapsed under its streams")
 }

@@ -85,9 +85,17 @@ func (p *process) claim(name string) {
 	}
 	w := p.world
 	var granted *lease
+	first := jury.Jury{Jurors: p.court.Nominate(p.clock())}
+	if len(first.Jurors) > 0 {
+		w.keys++
+		first.Key = w.keys
+	}
 	p.ask(func() bool {
 		var guest string
 		granted, guest = w.directory.claim(p, p.description(name))
+		if granted != nil {
+			granted.jury = first
+		}
 		switch old := w.directory.leases[name]; {
 		case guest != "" && p.lease == nil:
 			name = guest // for the next try
@@ -115,6 +123,7 @@ func (p *process) claim(name string) {
 			p.later(max(p.leaseEnd-now, 0)*101/100, func(clock.Time) { w.directory.release(old) })
 		}
 		granted.tenure = jury.NewTenure(w.lease, sent)
+		granted.tenure.Seat(first)
 		p.goBy(granted, now)
 		p.court.Hold(granted.tenure)
 		p.renewLater(granted)

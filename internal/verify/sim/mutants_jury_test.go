@@ -113,6 +113,9 @@ var juryMutants = []policyMutant{
 	{"reporting exits again", "TestAJurorThatExitedInAWipeKeepsNoNameReserved", []patch{
 		{"jury/docket.go", "c.juror.repeatExitsFor(change.Name, now)", ""},
 	}},
+	{"a jury in the claim", "TestTheDirectoryGoesJustAsAGuestGetsItsName", []patch{
+		{"jury/nominees.go", "if c.tenure == nil {", "if true {"},
+	}},
 	{"a jury for a name that is not listed yet", "TestAGuestGetsAJuryBeforeGatewaysSeeItsName", []patch{
 		{"jury/guests.go", "e.Instance == holder.Instance", "false && e.shown"},
 	}},
