@@ -116,7 +116,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	b.stopCopying()
 	o.startRunning(b, now)
 	order.Binding, order.Source, order.Isolation = b.id, g.upstream(stage), o.config.Policy.Isolation(g, stage)
-	order.Earlier = g.earlier.Generation
+	order.Earlier, order.Waited = g.earlier.Generation, g.waitedToReturn(now)
 	if order.Source.Binding == 0 && b.sealed != nil && b.sealed.Source == b.source {
 		b.paused = &b.sealed.Consumed
 	}
@@ -136,6 +136,9 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	o.swapRoles(old, now)
 	o.unbind(old, wire.Unbind{}, now)
 	o.send(b.peer, &order, now)
+	if g.in.Cursor < g.left.passed && order.Resume > g.left.passed { // see readable
+		o.pump(g.slots[0].current)
+	}
 
 	if stage == len(g.slots)-1 {
 		o.readLastStage(g)

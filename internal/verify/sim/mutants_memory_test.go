@@ -64,11 +64,17 @@ var memoryMutants = []policyMutant{
 	{"a saved prefill is no cached prefix", "TestAPreemptedStreamDoesNotWaitForALongPrefill", []patch{
 		{"gateway/owner/preemption.go", " && g.left.passed == 0", ""},
 	}},
+	{"a preempted heir keeps its standby", "TestAnHeirWithNoRoomKeepsItsStateAndItsPlace", []patch{
+		{"stage/holder/cache.go", "wire.Copying || m.Preempted", "wire.Copying"},
+	}},
+	{"a wait goes on at an heir", "TestAnHeirWithNoRoomKeepsItsStateAndItsPlace", []patch{
+		{"stage/holder/binding.go", "b.service.waitedBefore = m.Waited", ""},
+	}},
 	{"in line at every stage", "TestOverfilledFleetsKeepThePromise", []patch{
 		{"stage/holder/preemption.go", "if !b.queued {", "if false {"},
 	}},
 	{"no step until all stages are back", "TestGenerationsThatDoNotFitKeepThePromise", []patch{
-		{"gateway/owner/preemption.go", "if g.in.Cursor < g.left.passed {", "if false {"},
+		{"gateway/owner/preemption.go", "if g.in.Cursor >= g.left.passed {", "if true {"},
 	}},
 	{"small streams stop passing a large one", "TestSmallRequestsDoNotKeepPassingALargeOne", []patch{
 		{"stage/holder/preemption.go", "m.overdue == nil &&", "false &&"},
