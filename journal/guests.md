@@ -41,3 +41,4 @@ Proofs are for one name, so every session used to hang up and greet again. After
 - A process at a new address, or a gateway with no saved view, waits for the directory.
 - A restarted gateway is in nobody's jury. If most restart, every lease lapses, and stages serve again as guests once their work has ended.
 - Until the directory returns, `baton status` shows a guest under its predecessor's name, and other gateways do not know of a guest gateway.
+- Resumes count as such work, which is the known issue `resumes-hold-lapsed-stage`. Letting a stage start anew if it had been idle at any time since its lease lapsed did not cure that in the simulator.

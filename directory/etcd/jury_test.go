@@ -306,7 +306,8 @@ func TestAJuryThatAClaimNamesReservesTheName(t *testing.T) {
 	b.must(err)
 	held.Abandon()
 	conformance.Eventually(t, "the name is reserved", func() bool {
-		names, _, _ := dir.Reserved(t.Context())
-		return slices.Contains(names, "a")
+		_, err := dir.Claim(t.Context(), directory.Record{Name: "a"})
+		_, reserved := errors.AsType[*directory.ReservedError](err)
+		return reserved
 	})
 }

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // restart starts a dead process's successor. A stage's has the same address.
@@ -190,4 +192,31 @@ func TestTheDirectoryGoesJustAsAGuestGetsItsName(t *testing.T) {
 	}
 	s.directory.outage()
 	s.expect(!s.runUntil(2*s.lease, func() bool { return !stage.isLeased() }), "measured: its lease lapsed under its streams")
+}
+
+// No report has said that its lease is about to end.
+func TestAStageWhoseLeaseEndsUnannouncedIsReplaced(t *testing.T) {
+	s := withJuries(t, 1, 3)
+	s.directory.outage()
+	c := s.streaming(10)
+	stage := s.at(c, 1)
+	loseRenewals(s.world, stage)
+	stage.links.SetName(stage.links.Identity(), stage.clock(), stage.clock())
+	s.awaitClients()
+	s.expect(c.err == nil && c.longestWait < 2500*time.Millisecond, "measured: it waited %v, and ended with %v", c.longestWait, c.err)
+}
+
+func TestResumesKeepNoStageFromBecomingAGuest(t *testing.T) {
+	s := withJuries(t, 1, 1, replicas(1))
+	s.directory.outage()
+	s.crowd(12, 300)
+	old := s.gateway()
+	s.crash(old, betweenTurns, false, false)
+	s.restart(old)
+	s.runFor(5 * time.Second)
+	var verdict error
+	if slices.ContainsFunc(s.processes[:3], func(p *process) bool { return !p.isLeased() }) {
+		verdict = errors.New("a stage still has no lease")
+	}
+	known.Fails(t, "resumes-hold-lapsed-stage", verdict)
 }

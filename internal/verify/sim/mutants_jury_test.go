@@ -128,7 +128,7 @@ var juryMutants = []policyMutant{
 	{"a report is final", "TestAJurorThatHasGivenItsWordVouchesNoMore", []patch{
 		{"jury/juror.go", "if j.reported && ", "if false && "},
 	}},
-	{"a stage with no lease is silent", "TestAStageThatLosesItsJuryInAnOutageIsReplaced", []patch{
+	{"a stage with no lease is silent", "TestAStageWhoseLeaseEndsUnannouncedIsReplaced", []patch{
 		{"gateway/owner/peer.go", "p.link.Unleased(now)", "0"},
 	}},
 }
