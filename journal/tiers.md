@@ -34,7 +34,7 @@ Standard work made up to 3% fewer tokens before the loss. With calls of 20 ms it
 
 On real processes, the chat's first token took 47 ms alone and 50 ms beside the flood. OpenAI's Python client then used all three APIs through the proxy, while a gateway and a zone drained, and another of each was killed. None of 202 requests failed or had a wrong tier, and the usage records matched what the client got. The longest gaps were 0.36 s above batch work and 12.5 s in it. With only the drains, no step was redone.
 
-With no tiers in use, 1,200 seeds gave the same records as before.
+With no tiers in use, 1,200 seeds gave the same records as before. A shortened `real-speed` took 50 to 59 µs of CPU for a step in four runs, against 48 to 65 before. That host was short of CPU, so the runs could not show a cost of 2%.
 
 ## What each rule gained
 
