@@ -13,13 +13,14 @@ func TestARequestWhoseAcceptanceIsLostIsBilledOnce(t *testing.T) {
 	d := newDirect(t, 0)
 	wire := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.Addr().String()})
 	var lost atomic.Bool
-	proxy := proxyTo(t, serve(t, func(w http.ResponseWriter, r *http.Request) {
+	losesFirst := func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost && !lost.Swap(true) {
 			wire.ServeHTTP(httptest.NewRecorder(), r)
 			panic(http.ErrAbortHandler)
 		}
 		wire.ServeHTTP(w, r)
-	}))
+	}
+	proxy := proxyTo(t, serve(t, losesFirst), serve(t, losesFirst)) // a lone URL gets no second try
 	if got := post(t, proxy, `{"model":"fake","prompt":"Hi","max_tokens":5}`); got.status != http.StatusOK {
 		t.Fatal(got)
 	}

@@ -79,9 +79,9 @@ func (d *direct) wantSockets(t *testing.T, want int) *net.TCPConn {
 	return d.sockets[want-1]
 }
 
-func proxyTo(t *testing.T, url string) string {
+func proxyTo(t *testing.T, urls ...string) string {
 	t.Helper()
-	server, proxy := start(t, url)
+	server, proxy := start(t, urls...)
 	await(t, "the pulse", server.gateways.Ready)
 	return proxy
 }
