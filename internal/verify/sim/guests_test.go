@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // restart starts a dead process's successor. A stage's has the same address.
@@ -160,4 +162,61 @@ func TestAWipeJustAfterAMoveLeavesTheDirectoryOpen(t *testing.T) {
 	s.directory.wipe()
 	s.runFor(5 * time.Second)
 	s.expect(s.now >= s.directory.closedUntil && s.restarts == 0, "measured: the directory is still closed")
+}
+
+func TestAGuestGetsAJuryBeforeGatewaysSeeItsName(t *testing.T) {
+	s := withJuries(t, 1, 3, replicas(1))
+	s.after(4*time.Second, s.directory.outage())
+	s.processes[0].die(false)
+	stage := s.restart(s.processes[0])
+	s.after(8*time.Second, loseDirectory(s.world, stage))
+	s.runFor(8 * time.Second)
+	s.after(2*retryEvery, forAll(s.liveGateways(), func(p *process) func() { return raise(&p.view.stale, 1) }))
+	s.await("its name", stage.hasItsName)
+	named := s.now
+	s.await("its jury", func() bool { return len(stage.lease.jury.Jurors) == 3 })
+	s.expect(s.now-named < retryEvery, "measured: it had no jury for %v", s.now-named)
+	s.expect(!s.runUntil(2*s.lease, func() bool { return len(stage.lease.jury.Jurors) < 3 }), "measured: its roll call has unseated them")
+}
+
+func TestTheDirectoryGoesJustAsAGuestGetsItsName(t *testing.T) {
+	s := withJuries(t, 1, 3, replicas(1), oneStage)
+	heal := s.directory.outage()
+	s.processes[0].die(false)
+	stage := s.restart(s.processes[0])
+	s.runFor(4 * time.Second)
+	heal()
+	s.await("its name", stage.hasItsName)
+	for range 12 {
+		s.newClient(0, 10, 400)
+	}
+	s.directory.outage()
+	s.expect(!s.runUntil(2*s.lease, func() bool { return !stage.isLeased() }), "measured: its lease lapsed under its streams")
+}
+
+// No report has said that its lease is about to end.
+func TestAStageWhoseLeaseEndsUnannouncedIsReplaced(t *testing.T) {
+	s := withJuries(t, 1, 3)
+	s.directory.outage()
+	c := s.streaming(10)
+	stage := s.at(c, 1)
+	loseRenewals(s.world, stage)
+	stage.links.SetName(stage.links.Identity(), stage.clock(), stage.clock())
+	s.awaitClients()
+	s.expect(c.err == nil && c.longestWait < 2500*time.Millisecond, "measured: it waited %v, and ended with %v", c.longestWait, c.err)
+}
+
+func TestResumesKeepNoStageFromBecomingAGuest(t *testing.T) {
+	s := withJuries(t, 1, 1, replicas(1))
+	s.directory.outage()
+	s.crowd(12, 300)
+	old := s.gateway()
+	s.crash(old, betweenTurns, false, false)
+	s.restart(old)
+	s.runFor(5 * time.Second)
+	var verdict error
+	if slices.ContainsFunc(s.processes[:3], func(p *process) bool { return !p.isLeased() }) {
+		verdict = errors.New("a stage still has no lease")
+	}
+	known.Fails(t, "resumes-hold-lapsed-stage", verdict)
 }

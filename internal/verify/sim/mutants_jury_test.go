@@ -113,6 +113,12 @@ var juryMutants = []policyMutant{
 	{"reporting exits again", "TestAJurorThatExitedInAWipeKeepsNoNameReserved", []patch{
 		{"jury/docket.go", "c.juror.repeatExitsFor(change.Name, now)", ""},
 	}},
+	{"a jury in the claim", "TestTheDirectoryGoesJustAsAGuestGetsItsName", []patch{
+		{"jury/nominees.go", "if c.tenure == nil {", "if true {"},
+	}},
+	{"a jury for a name that is not listed yet", "TestAGuestGetsAJuryBeforeGatewaysSeeItsName", []patch{
+		{"jury/guests.go", "e.Instance == holder.Instance", "false && e.shown"},
+	}},
 	{"every juror must find the directory", "TestADirectoryThatHasForgottenWaitsForTheFleet", []patch{
 		{"jury/jury.go", "len(union(r.Awaited, r.Done)) == len(r.Done)", "len(r.Done) > 0"},
 	}},
@@ -122,7 +128,7 @@ var juryMutants = []policyMutant{
 	{"a report is final", "TestAJurorThatHasGivenItsWordVouchesNoMore", []patch{
 		{"jury/juror.go", "if j.reported && ", "if false && "},
 	}},
-	{"a stage with no lease is silent", "TestAStageThatLosesItsJuryInAnOutageIsReplaced", []patch{
+	{"a stage with no lease is silent", "TestAStageWhoseLeaseEndsUnannouncedIsReplaced", []patch{
 		{"gateway/owner/peer.go", "p.link.Unleased(now)", "0"},
 	}},
 }
