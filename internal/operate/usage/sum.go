@@ -93,6 +93,21 @@ func (r request) isPast(other request) bool {
 		cmp.Compare(r.cached, other.cached), r.payer.Value().compare(other.payer.Value())) > 0
 }
 
+var tierRanks = map[string]int{"batch": -1, "priority": 1}
+
+// merge returns the further of two lines of a request, at the highest tier that gave it a token.
+// Otherwise a client could finish any answer as batch work, and pay for all of it as such.
+func merge(further, other request) request {
+	if other.isPast(further) {
+		further, other = other, further
+	}
+	who, tier := further.payer.Value(), other.payer.Value().tier
+	if other.output > 0 && tierRanks[tier] > tierRanks[who.tier] {
+		further.payer = unique.Make(payer{who.key, tier})
+	}
+	return further
+}
+
 // ledger has the furthest line of each request. Its shards let files be read side by side.
 type ledger [256]struct {
 	mu       sync.Mutex
@@ -106,9 +121,10 @@ func (l *ledger) add(id requestID, next *line) {
 	if shard.requests == nil {
 		shard.requests = map[requestID]request{}
 	}
-	if known, found := shard.requests[id]; !found || r.isPast(known) {
-		shard.requests[id] = r
+	if known, found := shard.requests[id]; found {
+		r = merge(r, known)
 	}
+	shard.requests[id] = r
 }
 
 func (l *ledger) empty() bool {

@@ -9,8 +9,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"fernhollow.example/baton/openai"
 )
 
 // sample is what the first version wrote. It must never change.
@@ -106,5 +109,23 @@ func TestAnyOtherDamageIsNamedAndGivesNoSum(t *testing.T) {
 	}
 	if _, err := Sum(t.Context(), []string{t.TempDir(), folderWith(t, "empty.jsonl", "")}); err == nil {
 		t.Error("an empty folder or file has a sum")
+	}
+}
+
+// A client may ask for a lower tier as it resumes before the last token, or sends its ticket again.
+func TestARequestIsBilledAtTheHighestTierThatGaveItAToken(t *testing.T) {
+	lines := []*line{
+		{Tier: "priority"}, {Tier: "standard", OutputTokens: 99}, {Tier: "batch", OutputTokens: 100, Outcome: openai.Completed},
+	}
+	want := []Row{{Day: "1970-01-01", Tier: "standard", Requests: 1, Completed: 1, OutputTokens: 100}}
+	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+		var all ledger
+		for _, i := range order {
+			lines[i].Accepted = time.Unix(0, 0)
+			all.add(requestID{}, lines[i])
+		}
+		if got := all.sum().Rows; !slices.Equal(got, want) {
+			t.Errorf("in the order %v, got %+v", order, got)
+		}
 	}
 }
