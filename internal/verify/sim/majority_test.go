@@ -41,6 +41,9 @@ func TestAStarvedMajorityLosesItsWork(t *testing.T) {
 		all = append(all, quantile(firsts, 0.99))
 	}
 	measured(t, "the p99 of first tokens: %v", all)
+	if all[0] > 1500*time.Millisecond {
+		t.Error("want at most 1.5 s on the seed that first showed the bug")
+	}
 	if slices.Sort(all); all[2] > 1500*time.Millisecond || all[4] > 3*time.Second {
 		t.Error("want at most 1.5 s in most runs, and 3 s in all")
 	}
