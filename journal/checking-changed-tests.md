@@ -44,3 +44,54 @@ These changes stand:
 - `TestOverfilledFleetsKeepThePromise` has chosen seeds, and one of them has had 4.9 and 5.2 s. Of 120 seeds, six wait over 5 s. Making others give way at 3 or 2.5 s, in place of 4, left six and four, and answers took 16% and 35% longer.
 - The rule for a binding that has no room, in `isStalled`, has lost its mutant, since no test needs it.
 - A machine that loses packets is now found only by the kernel's count. No test has a network that hides that.
+
+## The third check
+
+Another model read every change to a test, judge or mutant since 992cefde, and ran the old forms of 15 scripts on the new code. Comparing the two lists of test names found a deletion that no author had listed.
+
+| What had become weaker | How | What was done |
+| --- | --- | --- |
+| `TestAStageGoesHomeOnlyAfterAToken` | A new file of the same name was written over it | Put back. It passes |
+| First tokens beside a starved majority | The limit of 1.5 s went from one seed to the median of five | That seed has its limit again. Its author saw up to 1.95 s on others |
+| Random faults of members | After any two lost disks, members that did not serve were reset, which would hide a hang | A member must first name that command |
+
+These changes stand:
+
+- The checker counts a lost rebuild only as far as its owner was told. Of six faults planted in the owner's count of progress, the scripts about progress catch the same three as before.
+- Positions that batch work had delivered before it lost its state do not count as redone. No rule of the checker changed with that.
+- A client that is passed round no longer mislays tokens. The old form fails on 10 of 100 seeds at 992cefde too.
+- A stage's lapsed lease excuses a redone step. It replaces a wider excuse, for every outage of the directory.
+
+### Known issues that were said to have no fix
+
+Each proof was right for its script. But three rows had covered more than their scripts did.
+
+| Issue | Verdict |
+| --- | --- |
+| `slow-disk-delays-failover` | Open again. A standby of 25 MB stays on the disk of an idle peer with 31 MB, and its stream waits 5.7 s |
+| `import-error-costs-rebuild` | Open again. With no disk, the chunks are let go though they would fit, and the stream waits 7.2 s |
+| `kill-during-standbys-long-call` | Open again. With no disk, a stream waits 6.9 s beside an idle third replica |
+| `kill-before-held-first-token` | No fix: the kill can always come sooner than a copy |
+| `full-memory-drops-standby` | No fix: the survivor cannot hold both streams |
+| `untold-progress-counts-twice` | No fix, but for failing a request that advances |
+
+### A second copy in memory
+
+It had mended the third of those, for streams under about a quarter of a stage. But beside one stream of 25 MB on three stages of 128 MB, a prompt of 45,000 was refused, which 992cefde accepts.
+
+2eb312a5 told holders which copies were surplus, and left those out of admission. The prompt then got in, but ran with no standby, since the second copy had the only room for one. Every other count of memory would have needed the same exception. So a second copy again needs a disk.
+
+### Bugs that it found
+
+| Bug | What was done |
+| --- | --- |
+| A request that was resumed as batch work before its last token, or sent again so with its ticket, was billed wholly as batch work | The sum takes the highest tier that gave it a token |
+| If the directory returned during a gateway's start, saved cordons and shares replaced the present ones until their next change | Saved ones count only if they are newer |
+| A failed save of a gateway's view was not tried again until the view changed | It is tried every 2 s |
+| A stage whose drain had timed out waited for batch work, which waited for a stream, which waited for that stage's successor. It was 1 of 6,000 seeds with tiers | It is `timed-out-drain-holds-successor`. Leaving sooner would run steps twice |
+
+### Still weak after it
+
+- No script about progress catches the other three planted faults. Two remove the rule that an heir's first message is no progress.
+- The mutant "one export" is now caught by a panic, and not by a wrong token.
+- A client that sends its ticket or first cursor again finds its own prompt cached, and the bill takes the larger count of cached tokens. This was read from the code, and not run.

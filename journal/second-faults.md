@@ -12,14 +12,14 @@ Each row has a script, and a mutant that removes only that change.
 | A copy got 10 ms of the engine between calls of 100 ms | While a loss would cost over a second, it gets half a call, up to 50 ms | Time until a new standby has three quarters of a stream, at 5 ms a position | 15.4 s | 3.5 s |
 | No copy started beside a rebuild. With zones failing in turn, rebuilds never ended, so each loss rebuilt every stream | A copy that costs a hundredth of its rebuild does not wait | Worst wait in 16 runs of 13 cuts, 2 s apart | 13.9 s | 1.7 s |
 | With no disk, a failed import had nothing to begin again from | The chunks stay while half of the memory is free, and go first when it is wanted | Wait at a kill | 7.2 s | 0.7 s |
-| With no disk, a long stream had one copy | It gets a second where that leaves half of the memory free | A kill during a call of 8 s at the standby | 6.8 s | Under 5 s |
+| With no disk, a long stream had one copy | It gets a second where that leaves half of the memory free. This was taken out again | A kill during a call of 8 s at the standby | 6.8 s | Under 5 s |
 | A handover waited for the last export of an engine that then stuck | The replacement computes the rest | A drain, with a call of 10 s | 10.1 s | 1.0 s |
 | Behind a large log, each stuck engine got 3 s of patience | The stream's whole wait counts | Two engines in turn | 6.4 s | 4.3 s |
 | A rebuild waited for a stuck source, though the earlier holder was free again | The stream goes back | A source's call of 10 s | 11.0 s | Under 5 s |
 
 Copying unmatched state is safe, because the standby must match the same checksum before it releases anything. But a replacement that computes wrongly now spoils its standby, and two divergences fail a request. So a prompt's copies are dropped with a replacement that diverges.
 
-A second copy in memory counts against admission. A request that needs over half of a stage can be refused because of one.
+A second copy in memory had large requests refused, and kept out their standbys. [A later check](checking-changed-tests.md#the-third-check) removed it, and found that three of these issues are still open.
 
 The collapse in the third row was older than these changes. It showed only when their timing moved a test's seed. Four of those 16 runs still wait 1.1 to 1.7 s. In the one that was traced, the streams that were looked at had copies, and their replacements were short of CPU.
 
@@ -34,7 +34,7 @@ A token needs the stage's whole state in an engine that is free. State that no s
 | Two accepted streams of 25 MB run on two stages of 42 MB, with no disk | The survivor of a loss has no room for both, whatever it had copied | The stream counts as exposed, and is safe within 5 s of the memory's return | 2.6 s |
 | The only other replica has 7 s of a call left | No engine can run the step before then | No more than that call | 6.9 s |
 
-An import error can still end a stream's only copy: in a stage that has no disk and is over half full, or that ran the stream before. That is the loss of a copy, as the standby's crash would be. Any number of copies falls to as many faults at once.
+An import error can still end a stream's only copy: in a stage that has no disk and is over half full, or that ran the stream before. That stays `import-error-costs-rebuild`.
 
 ## What is left
 
