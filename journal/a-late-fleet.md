@@ -33,7 +33,9 @@ The test has about 140 real stages and 12 gateways on three cores, and leaves th
 
 The allowance in the last row had been deleted as needless with a jury. But a stall of the host holds up the jury too. That is the likely cause of 161 false 503s in one run of `real-speed`, whose logs were not kept.
 
-**The fleet still stops sooner than 4184008.** The guess that the jury was the whole cause was wrong. With 144 stages on a busy host, the worst waits were these:
+With 100 stages and ten gateways, one run each, the worst wait was 2.1 s for 4184008, 12.2 s before these changes, and 2.5 s after. Only the second cut or refused requests.
+
+**A larger fleet still stops sooner than 4184008.** The guess that the jury was the whole cause was wrong. With 144 stages on a busy host, the worst waits were these:
 
 | Version | Worst wait, s |
 | --- | --- |
