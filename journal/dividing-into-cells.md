@@ -58,7 +58,17 @@ Real processes ran on one host of 32 cores, with `bench/fleet-cost.sh`. A busier
 | Conversations, 1,000, before | 77; 1,822 | 28.3 | 1,294; 579 | 78.1% |
 | Conversations, 1,000 in 6 cells | 24; 352 | 18.2 | 1,026; 530 | 78.6% |
 
-With five changes a second at 1,000 stages, the worst extra wait was 5.5 and 7.8 s before. It was 4.3 s with cells, and 2.5 s in the later version. The goal of 1 s is not met. **Both runs of that later version also refused a few requests with 503,** because a gateway could not reach the directory. The one with no fault had a wait of 3.9 s. That has not been traced.
+With five changes a second at 1,000 stages, the worst extra wait was 5.5 and 7.8 s before. It was 4.3 s with cells, and 2.5 s in the later version. The goal of 1 s is not met. **Both runs of that later version also refused a few requests with 503,** because a gateway could not reach the directory. The one with no fault had a wait of 3.9 s. The cause was [in the juries](bugs/late-jurors-were-dialed.md).
+
+Later runs of that load, which also freezes stages and kills ten replicas at once, gave these worst extra waits in ms:
+
+| Version | Around second 30 | Other churn and freezes | Ten replicas killed | Refused |
+| --- | --: | --: | --: | --- |
+| 4184008 | 905 | 1,522 | 4,303 | 15 |
+| 992cefde | 2,560 | 815 | 1,565 | Some, with 503 |
+| With changes of jury spread out, and another seed | 810 | 1,131 | 1,563 | None |
+
+One more run of the last version was cut off with no verdict, on a host that withheld a third of the CPU. In the kill, the worst stream's four stages moved one after another, over 1.4 s, though three to five cores were idle. That is not explained. In a small copy on four cores the cores were full, and half of the extra time was in the engines.
 
 `BenchmarkPolicy` times one gateway, in µs.
 
@@ -74,8 +84,9 @@ With five changes a second at 1,000 stages, the worst extra wait was 5.5 and 7.8
 - **A system prompt drew the fleet to one cell.** Stages announce a short prefix only when a prompt happens to end in it. The one cell that had such a prefix won every new conversation. Three cells hid this. With twelve, some machine was always full, and the 99th percentile of first tokens was 3.0 s in place of 0.5 s. A prefix now draws eight requests through each gateway, and that figure is 0.57 s.
 - **A frozen gateway ran steps twice.** The generation's owner took it for a client that had hung up, and stages kept the results for 5 s. After a pause of 15 s, 165 steps ran again. Stages now keep a relayed stream's results for 30 s.
 - **Two resumes fought.** A gateway resumed any superseded stream that asked for no new cursors, though it had come with one. One completion had ten generations.
-- **Room to spare was judged by a tiny request.** A flood then made a small neighbour refuse 20 of 90 of its own requests. Judging the request itself made that none with the same seed, but 19 with another. So this is still open in small cells. Three simulated floods of unexpectedly long answers did not reproduce it.
+- **Room to spare was judged by a tiny request.** A flood then made a small neighbour refuse 20 of 90 of its own requests. Judging the request itself made that none with the same seed, but 19 with another. The rest was [a wrong guess at the answers' lengths](bugs/flood-fills-other-cell.md).
 - **Disagreement was not quite harmless.** A gateway that starts soon after a loss has other cells. Its search could miss state that had just moved, and 34 steps ran again. Gateways now publish a digest of their deal. A resume whose state has moved searches every cell if its last owner's digest differs.
+- **Cells were blamed for lost prefixes.** On a host that was short of CPU, 9 of 69 turns missed theirs. Six had reached the right cell. The other three came within 21 ms of their last turn's end, probably before a stage had told of it. Side by side, three cells found 95 of 96 and one cell 114 of 117. With the cores overloaded, they found 73 of 76 and 79 of 83.
 - **Borrowing at the first suspicion** made a gateway dial its neighbours for nothing. It now waits until the holders are likely lost.
 
 ## What still grows with the fleet
