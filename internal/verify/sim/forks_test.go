@@ -250,15 +250,16 @@ func TestAResumePrefersAResultToAnInputThatWasNeverRun(t *testing.T) {
 	c.stream = nil
 	healInputs, healAnswers := s.block(unheard.gateway, first), s.block(first, unheard.gateway)
 	length := unheard.generation.Length()
+	s.runFor(500 * time.Millisecond) // so that the input comes with no permit, and before the work is taken back
+	accepted := s.count(record.Accepted, first)
+	healInputs()
+	s.await("the late input", func() bool { return s.count(record.Accepted, first) > accepted })
+	healInputs = s.block(unheard.gateway, first)
 	s.await("the heir's step", func() bool {
 		return slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == record.Stepped && e.by != first })
 	})
 	s.expect(unheard.generation.Length() == length, "the first holder got the input in time")
 	unheard.gateway.turn(func(now clock.Time) { unheard.gateway.owner.Cancel(unheard.generation, owner.ErrHandedOff, now) })
-	accepted := s.count(record.Accepted, first)
-	healInputs()
-	s.await("the late input", func() bool { return s.count(record.Accepted, first) > accepted })
-	healInputs = s.block(unheard.gateway, first)
 	c.refusedBy = unheard.gateway
 	c.connect()
 	s.awaitTokens(c, 2)

@@ -13,7 +13,12 @@ func (s *script) spoilSteadily() {
 }
 
 func TestATieWaitsForAMachineThatIsAway(t *testing.T) {
-	const away = 8 * time.Second
+	tieWhileAway(t, 8*time.Second)
+	tieWhileAway(t, 20*time.Second)
+}
+
+func tieWhileAway(t *testing.T, away time.Duration) {
+	t.Helper()
 	for name, hinder := range map[string]func(*script, *process){
 		"with its lease":    func(s *script, p *process) { s.after(away, s.block(p, s.gateway())) },
 		"without its lease": func(s *script, p *process) { s.freezeFor(p, betweenTurns, away) },

@@ -39,6 +39,8 @@ func TestLongAnswersThatOutgrowAStageWaitUnderFiveSeconds(t *testing.T) {
 	}{
 		"one replica":          {1, 2, false, func(*setup) {}},
 		"two replicas":         {2, 2, false, func(*setup) {}},
+		"a loss among five":    {5, 5, true, func(*setup) {}},
+		"a loss among four":    {4, 4, true, func(*setup) {}},
 		"a loss among three":   {3, 3, true, func(*setup) {}},
 		"no cached prefixes":   {1, 2, false, func(s *setup) { s.keepTurns = 0 }},
 		"two stages":           {1, 2, false, func(s *setup) { s.stages = 2 }},
