@@ -15,7 +15,8 @@ const (
 	Claimed Kind = iota + 1
 	// Leaving: the node is about to tell its peers that it serves no more. Its record may end much later. Older records lack it.
 	Leaving
-	// GaveUp: a gateway took all its work from the holder whose instance is Value. Regained: it has heard that holder again.
+	// GaveUp: a gateway took all its work from the holder whose instance is Value, or its searches stopped waiting for it.
+	// Regained: it has heard that holder again.
 	GaveUp
 	Regained
 )

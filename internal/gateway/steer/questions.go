@@ -134,6 +134,8 @@ func (s *Gateway) countAnswers(stage int) {
 		q.byAll = min(q.byAll, l.answered)
 		if !s.health.Overdue(h) || l.expected(s.tickedAt) {
 			q.byPrompt = min(q.byPrompt, l.answered)
+		} else {
+			s.PassOver(&l.peer, s.tickedAt)
 		}
 	}
 	if q.byPrompt <= before {

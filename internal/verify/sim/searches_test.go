@@ -246,3 +246,31 @@ func TestASearchForMovedStateHasASilentHolderJudged(t *testing.T) {
 	s.expect(s.now-since < 400*time.Millisecond, "want under 400 ms")
 	s.finish()
 }
+
+// The first gateway is cut off together with the heirs that it has chosen, and goes on beside the resume.
+func TestTheAuditKnowsOfAnOverdueHolderThatASearchPassedOver(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, twoGateways, func(s *setup) { s.stages, s.lease = 1, longLease })
+	c := s.newClient(0, 20, 800)
+	c.request.Resumable = false // or its gateway would send it away
+	s.awaitTokens(c, 5)
+	unheard, first := c.stream, s.at(c, 0)
+	other := s.pick(func(p *process) bool { return p.owner != nil && p != unheard.gateway })
+	busy := s.at(s.streamingVia(other, 800), 0)
+	s.runFor(1800 * time.Millisecond)
+	heir := s.pick(func(p *process) bool { return p.holder != nil && p != first && p != busy })
+	c.stream, c.via = nil, other
+	island := func(p *process) bool { return p == unheard.gateway || p == heir }
+	s.after(1500*time.Millisecond, s.part(unheard.gateway, []*process{busy}))
+	s.after(1500*time.Millisecond, s.network.partition(&cut{blocks: func(from, to *process) bool {
+		return island(from) != island(to) && !around(busy)(from, to) // so a witness reaches the heir
+	}}))
+	s.await("steps on the island", func() bool { return s.count(record.Stepped, heir) > 2 })
+	c.connect()
+	s.runFor(20 * time.Second)
+	s.awaitClients()
+	for range 12 { // so that the heir shows that it still works
+		s.request(20, 20)
+	}
+	s.expect(s.finish().RedoneSteps > 1, "the resume waited for the heir")
+}
