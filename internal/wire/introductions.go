@@ -27,7 +27,10 @@ func (m *Introductions) fields(c *codec.Codec) {
 	})
 }
 
-// MayFollow reports whether an epoch may have been granted after another. Incarnations have no order.
+// MayFollow reports whether an epoch may have been granted after another. Incarnations have no order, nor have guests.
 func MayFollow(epoch, other directory.Epoch) bool {
-	return epoch.Incarnation != other.Incarnation || epoch.Number > other.Number
+	return epoch.Incarnation != other.Incarnation || epoch.Number > other.Number || Ungranted(epoch)
 }
+
+// Ungranted reports whether an epoch is that of a guest which started with no directory.
+func Ungranted(epoch directory.Epoch) bool { return epoch.Number == 0 }

@@ -3,6 +3,7 @@ package steer
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"fernhollow.example/baton/directory"
@@ -47,9 +48,17 @@ func (s *Gateway) tendIntroductions(now clock.Time) {
 	s.dropHearsay(now)
 	s.introductions.dueAt = now + owner.RoundTime
 	used := slices.DeleteFunc(slices.Clone(s.view.listed), func(l *listing) bool { return l.Foreign })
-	slices.SortStableFunc(used, func(a, b *listing) int { return cmp.Compare(a.peer.Address.Epoch.Number, b.peer.Address.Epoch.Number) })
+	slices.SortStableFunc(used, func(a, b *listing) int { return cmp.Compare(a.joined(), b.joined()) })
 	s.introduce(used[max(len(used)-wire.MaxIntroductions, 0):], keepersAmong(used), now)
 	s.introduceJurors(used, now)
+}
+
+// joined orders holders by their age. The fewest gateways know a guest.
+func (l *listing) joined() uint64 {
+	if wire.Ungranted(l.peer.Address.Epoch) {
+		return math.MaxUint64
+	}
+	return l.peer.Address.Epoch.Number
 }
 
 // keepersAmong takes holders in the order of their age.
@@ -91,6 +100,9 @@ func (s *Gateway) introduce(stages, keepers []*listing, now clock.Time) {
 
 // isNews reports whether the watch has yet to bring an epoch. Another incarnation may also be an earlier one.
 func (s *Gateway) isNews(epoch directory.Epoch, now clock.Time) bool {
+	if wire.Ungranted(epoch) {
+		return s.links.DirectoryIsLate(now)
+	}
 	if viewed := s.introductions.viewed; epoch.Incarnation == viewed.Incarnation {
 		return epoch.Number > viewed.Number
 	}
@@ -133,7 +145,8 @@ func (s *Gateway) dropHearsay(now clock.Time) {
 	i.hearsay = slices.DeleteFunc(i.hearsay, func(stage wire.Introduction) bool {
 		l := s.view.byInstance[stage.Instance]
 		unwanted := l == nil || l.GivenUp() && !s.links.DirectoryIsLate(now)
-		if s.isNews(stage.Epoch, now) && !unwanted {
+		stillGuest := l != nil && l.names == 1 && wire.Ungranted(stage.Epoch)
+		if (s.isNews(stage.Epoch, now) || stillGuest) && !unwanted {
 			return false
 		}
 		s.unlist(hearsayName(stage))

@@ -50,6 +50,9 @@ var redoMutants = []policyMutant{
 	{"a question about a neighbour", "TestAnExitBehindACutLinkCostsItsNeighboursNoWork", []patch{
 		{"gateway/health/witnesses.go", " && findingOf(q.beside) != link.Reached", ""},
 	}},
+	{"introductions of guests", "TestAResumeFindsTheGuestsOfAnotherCell", []patch{
+		{"wire/introductions.go", " || Ungranted(epoch)", ""},
+	}},
 	{"notes at the first stage", "TestAResumeOfAnInexactModelWithNotesRedoesNoStep", []patch{
 		{"wire/notes.go", "spec.Inexact && stage == 0", "false"},
 	}},

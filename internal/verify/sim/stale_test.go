@@ -2,11 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 const staleTime = 20 * time.Second
@@ -70,4 +72,39 @@ func TestAGatewayForgetsAStageThatTheDirectoryDoesNotConfirm(t *testing.T) {
 	s.runFor(staleTime + 2*time.Second)
 	s.expect(!c.via.lists(newcomer), "measured: the gateway still lists %v", newcomer)
 	s.finish()
+}
+
+// resumeFromGuests restarts some replicas of a cell with no directory. A stream on one of them then resumes in another cell.
+func resumeFromGuests(t *testing.T, restarted int) (stepsAgain int) {
+	t.Helper()
+	s := newCells(t)
+	s.directory.outage()
+	s.runFor(3 * time.Second)
+	var guests []*process
+	for _, p := range s.stagesOf(1)[:restarted*s.stages] {
+		p.die(false)
+		guests = append(guests, s.restart(p))
+	}
+	s.runFor(3 * time.Second)
+	c := s.streamingVia(s.gatewaysOf(1)[0], 400)
+	for !slices.Contains(guests, s.at(c, 1)) {
+		c = s.streamingVia(s.gatewaysOf(1)[0], 400)
+	}
+	s.hangUpInAStep(c)
+	c.via = s.gatewaysOf(3)[0]
+	c.connect()
+	s.awaitClients()
+	s.expect(c.err == nil && len(s.problems) == 0, "it ended with %v: %q", c.err, s.problems)
+	return s.stepsAgain()
+}
+
+func TestAResumeFindsTheGuestsOfAnotherCell(t *testing.T) {
+	if again := resumeFromGuests(t, 2); again > 0 {
+		t.Errorf("%d steps ran again", again)
+	}
+}
+
+// No holder that the gateway knows is left to tell it of the others.
+func TestKnownAResumeMissesACellOfGuests(t *testing.T) {
+	known.Fails(t, "cell-of-guests-redoes-step", atMost("steps that ran again", resumeFromGuests(t, 3), 0))
 }
