@@ -78,3 +78,5 @@ These were argued, and not built.
 ## What is left
 
 A resume passes over an overdue holder that its cursor does not name, if the stage is otherwise accounted for. Steps run again if the client had missed a failover to that very holder. A resume that comes over 5 s after a hang-up is still a new request.
+
+Guests that started with no directory are introduced too, but only by a holder that the asking gateway knows. If a cell has none left, a resume in another cell misses its state. That is the known issue `cell-of-guests-redoes-step`.
