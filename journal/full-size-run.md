@@ -8,4 +8,4 @@ On one 32-core host, 1,000 stages in cells keep every promise with 6,000 streams
 
 So: with 2,000 stages, 84 gateways and 100,000 streams on separate machines, is any request failed or refused, and what is the worst wait under churn, the loss of a machine, the loss of a zone, and 40 s with no directory? The simulator answers 346 to 648 ms for the zone, for one cell. It has no kernel, no etcd and no HTTP, and it does not run twelve loaded cells at once.
 
-A smaller fleet would not answer it. What is in doubt is what grows with the whole: the directory's renewals, every gateway's watch, juries, and the questions between cells. So the run takes 252 machines with 1,544 cores, once.
+A smaller fleet would not answer it. What is in doubt is what grows with the whole: the directory's renewals, every gateway's watch, juries, and the questions between cells. So the run takes 190 machines of eight cores, once. A first plan had 252 smaller ones, which were not to be had.
