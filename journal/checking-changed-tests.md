@@ -53,11 +53,12 @@ Another model read every change to a test, judge or mutant since 992cefde, and r
 | --- | --- | --- |
 | `TestAStageGoesHomeOnlyAfterAToken` | A new file of the same name was written over it | Put back. It passes |
 | First tokens beside a starved majority | The limit of 1.5 s went from one seed to the median of five | That seed has its limit again. Its author saw up to 1.95 s on others |
+| A late input before a resume | It was moved before the eviction, to catch its mutant | Both orders run |
 | Random faults of members | After any two lost disks, members that did not serve were reset, which would hide a hang | A member must first name that command |
 
 These changes stand:
 
-- The checker counts a lost rebuild only as far as its owner was told. Of six faults planted in the owner's count of progress, the scripts about progress catch the same three as before.
+- The checker counts a lost rebuild only as far as its owner was told. Of six faults planted in the owner's count of progress, the scripts about progress catch the same three as before. The checker itself still reports a told rebuild that counts twice.
 - Positions that batch work had delivered before it lost its state do not count as redone. No rule of the checker changed with that.
 - A client that is passed round no longer mislays tokens. The old form fails on 10 of 100 seeds at 992cefde too.
 - A stage's lapsed lease excuses a redone step. It replaces a wider excuse, for every outage of the directory.

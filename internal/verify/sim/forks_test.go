@@ -244,22 +244,36 @@ func TestAHintNamesTheModeThatItsSeedDoesNotPick(t *testing.T) {
 // The holder that the cursor names gets an input once its permit has lapsed. Its heir has run that step, and no more.
 func TestAResumePrefersAResultToAnInputThatWasNeverRun(t *testing.T) {
 	t.Parallel()
+	resumeAfterLateInput(t, true)
+	resumeAfterLateInput(t, false)
+}
+
+func resumeAfterLateInput(t *testing.T, beforeEviction bool) {
+	t.Helper()
 	s := newScript(t, replicas(2), twoGateways, func(s *setup) { s.stages = 1 })
 	c := s.streaming(20)
 	unheard, first := c.stream, s.at(c, 0)
 	c.stream = nil
 	healInputs, healAnswers := s.block(unheard.gateway, first), s.block(first, unheard.gateway)
 	length := unheard.generation.Length()
-	s.runFor(500 * time.Millisecond) // so that the input comes with no permit, and before the work is taken back
-	accepted := s.count(record.Accepted, first)
-	healInputs()
-	s.await("the late input", func() bool { return s.count(record.Accepted, first) > accepted })
-	healInputs = s.block(unheard.gateway, first)
+	deliver := func() {
+		accepted := s.count(record.Accepted, first)
+		healInputs()
+		s.await("the late input", func() bool { return s.count(record.Accepted, first) > accepted })
+		healInputs = s.block(unheard.gateway, first)
+	}
+	if beforeEviction {
+		s.runFor(500 * time.Millisecond) // so that the input comes with no permit, and before the work is taken back
+		deliver()
+	}
 	s.await("the heir's step", func() bool {
 		return slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == record.Stepped && e.by != first })
 	})
 	s.expect(unheard.generation.Length() == length, "the first holder got the input in time")
 	unheard.gateway.turn(func(now clock.Time) { unheard.gateway.owner.Cancel(unheard.generation, owner.ErrHandedOff, now) })
+	if !beforeEviction {
+		deliver()
+	}
 	c.refusedBy = unheard.gateway
 	c.connect()
 	s.awaitTokens(c, 2)
