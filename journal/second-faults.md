@@ -41,3 +41,17 @@ An import error can still end a stream's only copy: in a stage that has no disk 
 Of 1,200 long histories from seed 70,000, four failed before the first row's change, and one after it. That one showed the second row's cause. With all the changes, one of 1,200 from seed 90,000 failed, and no stream waited 5 s. In seed 90087, a first stage with a large log had over 4 s of prompts uncopied, as its copies may not pass the last stage's. It passes if positions that the last stage has yet to reach are left out, but the judge looks only one stage ahead, and was not changed.
 
 `sticking-holders-add-up` stays. Its test had counted calls with the stream's own step in them. Those must be waited for, or the step would run twice, and two in a row already broke its limit. Counting only other calls, 8 of 200 runs still wait over 5 s, and the worst 12.9 s. Before the sixth and last rows' changes, 19 did. In those that were traced, a holder stuck with a result undelivered, while its reader was being rebuilt and needed that engine for its inputs. Leaving it would run a step twice. Ending that needs a result that can move without its state.
+
+## Real runs
+
+Each is one run on a guest with 32 AMD EPYC cores, with one request in 20 checked. The seeds differ, and so does other work between the commits, so this shows where things stand and not what a change gained. All kept every promise and refused nothing. Times are in ms, and misses are in bold.
+
+| Workload | Figure | Goals | 992cefde, seeds 31100 to 31102 | c8ee897e, seed 47201 |
+| --- | --- | --- | --- | --- |
+| `zone-loss` | Power loss; cut; short of CPU; drain; kill | 450; 450; 450; 200; 300 | 382; 415; 358; **201**; 249 | 408; 327; **614**; 77; 212 |
+| `rolling-losses` | Each fault | 350; 450; 350; 350 | Not run | 306; 334; 299; 86 |
+| `large-stages` | Kill; freeze; drain | 150; 300; 100 | **189**; 215; 37 | 16; 215; 20 |
+| `real-bytes` | Kill; freeze; move | 450; 600; 400 | **783**; **1,071**; **439** | 387; **776**; **452** |
+| | Extra wait and first token, p99 | 300; 1,500 | **452**; **2,055** | **398**; **1,582** |
+
+The 614 ms were not traced. A step of `real-bytes` took 11% more CPU. With half the slice for prompts and three threads, a shortened run of it gave 393 for the kill, 424 for the freeze, and p99s of 337 and 1,986. The runs that should have told those two changes apart had a disturbed host, so neither was kept.
