@@ -50,6 +50,8 @@ Each is one run on a guest with 32 AMD EPYC cores, with one request in 20 checke
 | --- | --- | --- | --- | --- |
 | `zone-loss` | Power loss; cut; short of CPU; drain; kill | 450; 450; 450; 200; 300 | 382; 415; 358; **201**; 249 | 408; 327; **614**; 77; 212 |
 | `rolling-losses` | Each fault | 350; 450; 350; 350 | Not run | 306; 334; 299; 86 |
+| `agents` | Kill; drain; power loss | 150; 100; 400 | Not run | 54; 52; 210 |
+| | First token after each, p99 | 600; 500; 800 | Not run | 175; 332; 232 |
 | `large-stages` | Kill; freeze; drain | 150; 300; 100 | **189**; 215; 37 | 16; 215; 20 |
 | `real-bytes` | Kill; freeze; move | 450; 600; 400 | **783**; **1,071**; **439** | 387; **776**; **452** |
 | | Extra wait and first token, p99 | 300; 1,500 | **452**; **2,055** | **398**; **1,582** |
