@@ -9,7 +9,7 @@ There were 91 runs of about 40 s, on successive commits as fixes came in, with 1
 | Promise | How | Result |
 | --- | --- | --- |
 | A request cannot raise its tier, and a resume keeps it | Many requests, and every client's resume, asked for `priority` | Held |
-| Batch work yields to higher tiers, which keep the 5 s | Batch clients kept the memory full, and chats came in bursts | No chat got 429 in 16 runs, and the worst wait was 2.5 s |
+| Batch work yields to higher tiers, which keep the 5 s | Batch clients kept the memory full, and chats came in bursts | In 16 runs the worst wait was 2.5 s. One of 1,591 chats got 429, and its prompt needed half of a stage's memory |
 | Usage adds up to what clients got | Each request's lines were compared with its answer, and their sums with `baton usage` | 10,474 bills were exact, but one request had a second |
 | A proxy shares connections, and a slow reader holds up nobody | The kernel counted the sockets. Readers stopped for up to 4 s or hung up, beside faults of gateways and of their links to the proxy | Shared in 188 of 189 looks in two runs. 109 readers fell 100 kB behind, and no other stream waited 5 s |
 | A node that restarts in an outage serves, and takes its name later | It had to be ready in 10 s, and guests had to compute answers | 672 guests, and most of the finds |
