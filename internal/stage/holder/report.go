@@ -152,7 +152,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Read = h.readPace
 	report.Results = h.remnants.bytes
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining
-	report.Halting, report.Lapsing = h.halting, h.links.Lapsing(now)
+	report.Halting, report.Lapsing = h.halting, h.links.NearlyLapsed(now)
 	report.Crowding = h.links.Crowding(now)
 	report.Extras, report.Longest = r.extras.Weight(h.config.Spec, h.config.Stage), r.longest
 	report.CPU, report.Owners = h.cpu.reading(), h.workingOwners()

@@ -66,7 +66,7 @@ func (p *process) ask(request func() bool, answer func(sent, now clock.Time), re
 		switch {
 		case p.links != links:
 		case w.directory.reachable(p) && request():
-			p.later(w.upTo(w.latency), func(now clock.Time) { answer(sent, now) })
+			p.later(w.upTo(w.latency)+p.answerDelay, func(now clock.Time) { answer(sent, now) })
 		default:
 			p.later(retryEvery, retry)
 		}

@@ -47,6 +47,9 @@ var redoMutants = []policyMutant{
 	{"a handover before a lease ends", "TestAStageHandsItsWorkOverBeforeItsLeaseRunsOut", []patch{
 		{"gateway/health/lapsing.go", "h.Report.Lapsing", "false"},
 	}},
+	{"the jury comes before a handover", "TestTheOutageOfASlowDirectoryMovesNoWork", []patch{
+		{"stage/holder/report.go", "h.links.NearlyLapsed(now)", "h.links.Lapsing(now)"},
+	}},
 	{"a question about a neighbour", "TestAnExitBehindACutLinkCostsItsNeighboursNoWork", []patch{
 		{"gateway/health/witnesses.go", " && findingOf(q.beside) != link.Reached", ""},
 	}},

@@ -94,6 +94,8 @@ type process struct {
 	readsLateBy time.Duration
 	// Its changes of jury get no answer. Unless it loses them too, the directory makes them all the same.
 	missesAnswers, losesChanges bool
+
+	answerDelay time.Duration // added to the directory's answers
 }
 
 func (w *world) newProcess(name string, info roster.Info, address string) *process {

@@ -274,3 +274,27 @@ func TestTheAuditKnowsOfAnOverdueHolderThatASearchPassedOver(t *testing.T) {
 	}
 	s.expect(s.finish().RedoneSteps > 1, "the resume waited for the heir")
 }
+
+// After a slow renewal, a holder turns to its jury later.
+func TestTheOutageOfASlowDirectoryMovesNoWork(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, replicas(3), threeGateways)
+	s.seatJuries()
+	for _, p := range s.processes {
+		if p.holder != nil && p.info.Replica > 0 {
+			p.answerDelay = 200 * time.Millisecond
+		}
+	}
+	for range 12 {
+		s.request(20, 400)
+	}
+	s.runFor(1500 * time.Millisecond)
+	since := len(s.record)
+	s.after(10*time.Second, s.directory.outage())
+	s.runFor(2 * time.Second)
+	s.expect(!s.clients[0].done, "the streams ended too soon")
+	moves := len(slices.DeleteFunc(slices.Clone(s.record[since:]), func(e recorded) bool { return e.Kind != record.Current }))
+	measured(t, "%d stages of streams moved", moves)
+	s.expect(moves == 0, "want none")
+	s.finishSmoothly()
+}
