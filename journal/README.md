@@ -130,6 +130,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Checking the tests that a redesign changed](checking-changed-tests.md)
 - [The fifth check of the promises](promise-check-5.md)
 - [The sixth check of the promises](promise-check-6.md)
+- [The seventh check of the promises](promise-check-7.md)
 
 ## Measurements
 
@@ -144,6 +145,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Measuring Dynamo and Ray Serve](comparing-with-serving-systems.md)
 - [Calls, windows and copies at a real model's sizes](real-sizes.md)
 - [2,000 stages and 100,000 streams](full-size-run.md)
+- [Figures of earlier commits](earlier-figures.md)
 
 ## The code and the manual
 

@@ -9,3 +9,36 @@ On one 32-core host, 1,000 stages in cells keep every promise with 6,000 streams
 So: with 2,000 stages, 84 gateways and 100,000 streams on separate machines, is any request failed or refused, and what is the worst wait under churn, the loss of a machine, the loss of a zone, and 40 s with no directory? The simulator answers 346 to 648 ms for the zone, for one cell. It has no kernel, no etcd and no HTTP, and it does not run twelve loaded cells at once.
 
 A smaller fleet would not answer it. What is in doubt is what grows with the whole: the directory's renewals, every gateway's watch, juries, and the questions between cells. So the run takes 190 machines of eight cores, once. A first plan had 252 smaller ones, which were not to be had.
+
+On one host, the zone, cell and directory workloads had each kept every promise, but the first two had missed some goals for waits.
+
+## The run
+
+This is one run of efb7c4e8 with seed 7, on guests whose network is a tunnel that uses their cores. 125 machines had 16 stages each, with each replica spread over four. 42 had two gateways, 20 made the load, and three had the directory. The fake model had a step delay of 20 ms, and the fleet ran 4.4 million steps a second. The tokens of one request in 50 were checked. No request failed, and no token was wrong.
+
+| Event | Goal, ms | Worst extra wait, ms | p99 of the worst second | Refused | Segments a second from a stage machine |
+| --- | --: | --: | --: | --: | --: |
+| None | | 806 | 153 | 0 | 55,000 |
+| Five changes a second | 200 | **372** | 165 | 0 | 62,000 |
+| A machine loses power | 400 | **621** | 89 | 0 | 58,000 |
+| One loses most of its CPU | 400 | **739** | 106 | 0 | 57,000 |
+| 41 of 125 are cut off | 1,000 | **1,342** | 485 | 0 | 89,000 |
+| The directory loses its quorum | Nothing | **1,844** | 270 | **547** | 98,000 |
+| A machine freezes meanwhile | 400 | **1,786** | 815 | **1,257** | 77,000 |
+| The directory returns | Nothing | **917** | 165 | **828** | 69,000 |
+
+Gateways' own traces cover every stream. Their longest gap between tokens was 284 ms in the calm, so most of those 806 ms arose after the gateway, where machines resent up to 368 segments a second. After the freeze, their longest was 2,535 ms.
+
+`status` took 0.3 to 0.4 s, the page 0.1 to 0.3, and `trace` 0.2 to 1.5. With no quorum the first two took 5.4 and 2.5 s, and `trace` failed. The twelve cells had 7,254 to 10,374 streams.
+
+## What it found
+
+**The directory's loss set off 121,814 needless moves.** Half a second after it, 83 of 84 gateways began to call single stages slow, all over their cells. A stage whose lease is running out hands its work over, and it said so at 0.94 s after its last renewal. Renewals took about 0.1 s here, and a holder asks its jury later when they are slow: at 0.89 s. That left the jury 45 ms. On one host, and in the simulator, renewals had been too quick to show it.
+
+A stage now says so at 1.4 s. In a script with slow renewals, 14 stages of streams moved before that change, and none after. It has not been run at full size.
+
+**The refusals probably followed from that.** The moves scattered streams, a stage machine's segments rose by half, and the first refusal came a second later. All were 429s from gateways that were behind, most for their network. Two gateways shared each tunnel, where the first plan had one. That link is inferred, and not shown.
+
+**Scattered streams come home too slowly.** 25 s after the zone's return, segments were still a third above the calm's. Under churn they rose by only 13%.
+
+The zone's 1,342 ms were not traced. Its worst stream had moved all four stages within 0.3 s, so the time went after that.

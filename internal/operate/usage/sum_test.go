@@ -3,6 +3,7 @@ package usage
 import (
 	"bytes"
 	"compress/gzip"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/openai"
 )
 
@@ -128,4 +130,17 @@ func TestARequestIsBilledAtTheHighestTierThatGaveItAToken(t *testing.T) {
 			t.Errorf("in the order %v, got %+v", order, got)
 		}
 	}
+}
+
+// A try from the first cursor, or with the same ticket, has the same id and finds the prompt cached.
+func TestKnownAReplayIsBilledAsCached(t *testing.T) {
+	var all ledger
+	for _, cached := range []uint32{0, 960} {
+		all.add(requestID{}, &line{PromptTokens: 1000, CachedTokens: cached, OutputTokens: 10, Outcome: openai.Completed})
+	}
+	var verdict error
+	if cached := all.sum().Rows[0].CachedTokens; cached > 0 {
+		verdict = fmt.Errorf("%d tokens are billed as cached", cached)
+	}
+	known.Fails(t, "replay-is-billed-as-cached", verdict)
 }
