@@ -56,3 +56,16 @@ It also charged baton with the 2.5 s that its own client gave to a second frozen
 ## Not checked
 
 No run lasted the ten minutes after which batch work stalls. Cells had two replicas each, and no proxy had more than 36 streams. The scenarios were never all played on one commit.
+
+## The whole list on one commit
+
+On 8e636cdd with seed 7741, 6 of 88 runs failed, and both planted bugs were noticed. 3.1 million tokens were checked, and none was wrong unless a machine had been made to compute wrongly. None of these was traced to its cause.
+
+| Run | What broke |
+| --- | --- |
+| All gateways are cut off, with no directory | 28 repeats of a healthy stage's step |
+| A host is drained from a full fleet | A resume that was preempted again and again repeated two steps |
+| Cells with no directory | 13 refusals, and three first tokens after over 8 s, around a gateway's pause |
+| A lone gateway restarts with no directory | It served only after 32 s: `resumes-hold-lapsed-stage` |
+| Bad requests under churn | Ten refusals, while all six replicas of a stage had crashed |
+| Bad requests that crash | Two prompts counted as barred. In the one that was read, the checker's own client had hung up |

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/operate/chronicle"
 	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/roster"
@@ -111,7 +112,7 @@ func (s *state) markExited(views []baton.HolderView) {
 func (s *state) addMissing(missing []chronicle.Tenant) {
 	listed := map[string]bool{}
 	for _, row := range s.Cluster.All() {
-		listed[row.Name] = true
+		listed[jury.RealName(row.Name)] = true // a guest has taken its predecessor's place
 	}
 	for _, tenant := range missing {
 		if listed[tenant.Name] {
