@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/internal/gateway/cursor"
@@ -19,15 +20,15 @@ import (
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/stage/readiness"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/transport"
 )
 
 const (
 	// maxMoves is how many of a generation's latest moves its trace keeps.
 	maxMoves = 256
 	// maxFound is how many running generations a lookup returns. Clients may reuse a request id.
-	maxFound    = 64
-	topicLookup = "lookup"
-	topicNews   = "news"
+	maxFound  = 64
+	topicNews = "news"
 )
 
 // Trace says where a generation ran and why it moved. It holds no text and no tokens.
@@ -189,7 +190,7 @@ func (g *Gateway) answer(question node.Question) ([]byte, error) {
 	case node.TopicDrain:
 		g.Drain()
 		return nil, nil
-	case topicLookup:
+	case node.TopicLookup:
 		return g.lookUp(question.Argument)
 	case readiness.Topic:
 		return g.objectionTo(question.Argument)
@@ -230,16 +231,25 @@ func Lookup(ctx context.Context, config Node, id string) ([]Trace, error) {
 	if err != nil {
 		return nil, err
 	}
-	gateways, err := config.Directory.List(ctx, roster.GatewayPrefix)
+	entries, err := config.Directory.List(ctx, roster.GatewayPrefix)
 	if err != nil {
 		return nil, err
 	}
+	var gateways []directory.Record
+	for _, entry := range entries {
+		gateways = append(gateways, entry.Record)
+	}
+	return LookupAt(ctx, config.Transport, gateways, id)
+}
+
+// LookupAt is [Lookup] among some gateways, and needs no directory. A record needs only its address.
+func LookupAt(ctx context.Context, via transport.Transport, gateways []directory.Record, id string) ([]Trace, error) {
 	traces, errs := make([][]Trace, len(gateways)), make([]error, len(gateways))
 	var asking sync.WaitGroup
 	for i, gateway := range gateways {
 		asking.Go(func() {
 			var body []byte
-			if body, errs[i] = node.Ask(ctx, config.Transport, gateway.Record, topicLookup, id); errs[i] == nil {
+			if body, errs[i] = node.Ask(ctx, via, gateway, node.TopicLookup, id); errs[i] == nil {
 				errs[i] = json.Unmarshal(body, &traces[i])
 			}
 		})

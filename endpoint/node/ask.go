@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -30,6 +31,12 @@ const TopicDrain = "drain"
 
 // TopicStatus asks whichever process is at an address for its view of the cluster.
 const TopicStatus = "status"
+
+// TopicLookup asks whichever gateway is at an address about a request.
+const TopicLookup = "lookup"
+
+// topicsForAnyone need not name the process that they are meant for.
+var topicsForAnyone = []string{TopicStatus, TopicLookup, TopicInvitation}
 
 type answer struct {
 	Error string `json:"error,omitempty"`
@@ -115,7 +122,7 @@ func (n *Node) answer(wire transport.Conn, frame []byte, detach func()) {
 	}
 	switch {
 	case err != nil:
-	case question.Topic != TopicStatus && question.Topic != TopicInvitation && !n.addressed(question):
+	case !slices.Contains(topicsForAnyone, question.Topic) && !n.addressed(question):
 		err = errors.New("another process is at this address")
 	case question.Topic == topicTunnel:
 		if err = n.serveTunnel(wire, detach); err == nil {
