@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"regexp"
 	"time"
 
 	"fernhollow.example/baton"
@@ -55,7 +57,18 @@ func (f *nodeFlags) check() error {
 	if len(f.Directory) == 0 {
 		return errors.New("--directory is missing: give the directory's members, such as 127.0.0.1:2379")
 	}
-	return cmp.Or(checkAddress("listen", f.Listen), f.holderFlags.check(), f.modelFlags.check())
+	return cmp.Or(checkAddress("listen", f.Listen), checkPlace("host", f.Host), checkPlace("zone", f.Zone), f.holderFlags.check(), f.modelFlags.check())
+}
+
+// strayText is what an environment file can leave on a value: a space, a carriage return, or a comment, which systemd keeps.
+var strayText = regexp.MustCompile(`^\s|\s$|\s#`)
+
+// checkPlace refuses a name that would pass for another host or zone, so that a standby could fail with its original.
+func checkPlace(flag, name string) error {
+	if strayText.MatchString(name) {
+		return fmt.Errorf("--%s is %q, want a name with no comment or white space around it", flag, name)
+	}
+	return nil
 }
 
 // join connects to the directory, which the caller closes.
