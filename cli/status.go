@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/term"
@@ -19,14 +19,16 @@ import (
 
 const watchInterval = 500 * time.Millisecond // as often as holders report their load
 
+// directoryHeadStart spares the gateways while the directory is well. A gateway waits for the directory
+// too before it answers, so asking only after this command's own wait would double that.
+const directoryHeadStart = 500 * time.Millisecond
+
 type statusCommand struct {
 	JSON  bool `help:"Print JSON, for programs. With --watch, one object to a line."`
 	All   bool `help:"List every stage in full. Otherwise a large cluster is shown as a grid."`
 	Watch bool `short:"w" help:"Keep the status up to date, through outages too, until Ctrl-C."`
 
-	Gateway []string `placeholder:"HOST:PORT" help:"A gateway's --listen address, to ask if the directory does not answer. Those that this command saw last are asked too."`
-
-	nodeTargetFlags
+	outageFlags
 }
 
 func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
@@ -63,6 +65,11 @@ func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
 
 // readOrAsk turns to the gateways if the directory does not answer. It then returns their report, and its error.
 func (c *statusCommand) readOrAsk(ctx context.Context, read func(context.Context) (status.Report, error)) (status.Report, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ask := sync.OnceValues(func() (status.Report, error) { return c.askGateways(ctx) })
+	defer time.AfterFunc(directoryHeadStart, func() { _, _ = ask() }).Stop()
+
 	report, err := read(ctx)
 	if err == nil {
 		c.gatewayCache().save(report)
@@ -71,14 +78,16 @@ func (c *statusCommand) readOrAsk(ctx context.Context, read func(context.Context
 	if !errors.Is(err, etcd.ErrNoQuorum) {
 		return status.Report{}, err
 	}
-	dataPlane, askErr := c.dataPlane()
-	if askErr == nil {
-		report, askErr = status.AskGateways(ctx, dataPlane, slices.Concat(c.Gateway, c.gatewayCache().load()))
+	report, askErr := ask()
+	return report, outageError(err, askErr)
+}
+
+func (c *statusCommand) askGateways(ctx context.Context) (status.Report, error) {
+	dataPlane, gateways, err := c.knownGateways()
+	if err != nil {
+		return status.Report{}, err
 	}
-	if askErr != nil {
-		return report, fmt.Errorf("%w; a --gateway can show the cluster, but: %w", err, askErr)
-	}
-	return report, err
+	return status.AskGateways(ctx, dataPlane, gateways)
 }
 
 // show prints a report or, while watching, the reason why there is none.

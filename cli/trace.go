@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/internal/operate/cluster"
 	"fernhollow.example/baton/internal/operate/history"
 )
@@ -22,7 +23,7 @@ type traceCommand struct {
 	ID      string `arg:"" help:"The completion's id, such as cmpl-6b3cf1078f9722cd7917e402, or the X-Request-Id that its client sent."`
 	JSON    bool   `help:"Print JSON, for programs: one trace for each time that the request was accepted or resumed."`
 	History string `type:"path" placeholder:"DIR" help:"Also read this folder, such as the --history of a gateway that is down."`
-	nodeTargetFlags
+	outageFlags
 }
 
 func (c *traceCommand) Validate() (err error) {
@@ -35,6 +36,11 @@ func (c *traceCommand) Validate() (err error) {
 func (c *traceCommand) Run(ctx context.Context, stdout io.Writer) error {
 	// Gateways are asked first: a request that ends in between is then on disk, or was seen running.
 	told, gaps := c.askGateways(ctx)
+	if errors.Is(gaps, etcd.ErrNoQuorum) {
+		var err error
+		told, err = c.askKnownGateways(ctx)
+		gaps = outageError(gaps, err) // it stays a gap, since there may be other gateways
+	}
 	traces := history.Merge(told)
 	if c.History != "" {
 		stored, err := history.Read(c.History, c.ID)
@@ -83,6 +89,16 @@ func (c *traceCommand) askGateways(ctx context.Context) ([]baton.Trace, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTime)
 	defer cancel()
 	return baton.Lookup(ctx, baton.Node{Directory: directory, Transport: dataPlane}, c.ID)
+}
+
+func (c *traceCommand) askKnownGateways(ctx context.Context) ([]baton.Trace, error) {
+	dataPlane, gateways, err := c.knownGateways()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTime)
+	defer cancel()
+	return baton.LookupAt(ctx, dataPlane, gateways, c.ID)
 }
 
 // slowWait is the least wait for which a request is logged at the default level.

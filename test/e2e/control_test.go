@@ -119,7 +119,7 @@ func TestStatusAsksAGatewayWhenNoMemberAnswers(t *testing.T) {
 	for _, flags := range [][]string{f.flags, {"--directory", f.flags[1] + "," + f.flags[1], "--gateway", address}} {
 		asker := background(t, append([]string{"status"}, flags...)...)
 		asker.awaitExit(1)
-		wantIn(t, asker.output(), `\? live; 2/2 stages.*\nwarning: the directory does not answer gateway/0, which has served without it for \d+s and may for 5h5`)
+		wantIn(t, asker.output(), `\? live; 2/2 stages.* 0/\? directory members\nwarning: the directory does not answer gateway/0, which has served without it for \d+s and may for 5h5`)
 	}
 	_, metrics := get(t, url+"/metrics", "")
 	wantIn(t, metrics, `\nbaton_no_directory_left_seconds 21\d{3}\.`)

@@ -146,7 +146,7 @@ func (r Remote) dial() (*net.UnixConn, error) {
 		return net.DialUnix("unix", nil, address)
 	})
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED) {
-		return nil, fmt.Errorf("no cluster is running in %s (start one with \"baton up\", or give its --dir)", dir)
+		return nil, fmt.Errorf("no cluster is running in %s (start one with \"baton up\", or give its --dir; status, drain and trace find any other cluster by --directory)", dir)
 	}
 	return conn, err
 }

@@ -32,19 +32,19 @@ func (n NoDirectory) String() string {
 	return text
 }
 
-// AskGateways returns the view of the first gateway that answers, among those at some addresses.
-func AskGateways(ctx context.Context, via transport.Transport, addresses []string) (Report, error) {
+// AskGateways returns the view of the first gateway that answers.
+func AskGateways(ctx context.Context, via transport.Transport, gateways []directory.Record) (Report, error) {
 	ctx, cancel := context.WithTimeout(ctx, gatewayPatience)
 	defer cancel()
 	type answer struct {
 		report Report
 		err    error
 	}
-	answers := make(chan answer, len(addresses))
-	for _, address := range addresses {
+	answers := make(chan answer, len(gateways))
+	for _, gateway := range gateways {
 		go func() {
 			var report Report
-			body, err := node.Ask(ctx, via, directory.Record{Name: "the gateway", Address: address}, node.TopicStatus, "")
+			body, err := node.Ask(ctx, via, gateway, node.TopicStatus, "")
 			if err == nil {
 				err = json.Unmarshal(body, &report)
 			}
@@ -52,7 +52,7 @@ func AskGateways(ctx context.Context, via transport.Transport, addresses []strin
 		}()
 	}
 	last := answer{err: errors.New("no gateway is known")}
-	for range addresses {
+	for range gateways {
 		if last = <-answers; last.err == nil {
 			break
 		}

@@ -62,8 +62,12 @@ func (p Process) serves() bool { return p.State == Serving }
 
 // summarise writes the totals, and a warning for each thing that needs an operator.
 func (r Report) summarise(b *strings.Builder) {
+	members := servingOf(r.Directories)
+	if r.NoDirectory != nil && len(r.Directories) == 0 {
+		members = "0/?" // no member was there to name the others
+	}
 	fmt.Fprintf(b, "%s live; %s stages, %s gateways, %s directory members\n",
-		r.live(r.Gateways...), servingOf(r.Endpoints), servingOf(r.Gateways), servingOf(r.Directories))
+		r.live(r.Gateways...), servingOf(r.Endpoints), servingOf(r.Gateways), members)
 	for _, place := range r.Controls.Cordons[:min(len(r.Controls.Cordons), warningRows)] {
 		fmt.Fprintf(b, "cordoned: %s\n", printable(place.String()))
 	}
