@@ -39,9 +39,6 @@ func NewTenure(length time.Duration, sent clock.Time) *Tenure {
 	return &Tenure{length: length, end: sent + clock.Shorten(length), renewedAt: sent, panels: []panel{{}}}
 }
 
-// Length is that of one lease.
-func (t *Tenure) Length() time.Duration { return t.length }
-
 // Until returns the time until which the name is certain to get no other holder.
 func (t *Tenure) Until() clock.Time {
 	t.mu.Lock()

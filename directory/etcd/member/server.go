@@ -47,7 +47,6 @@ type server struct {
 	promotion   promotion
 	established bool // the directory was serving before this member joined it
 	lateBefore  bool // see whyLate
-	began       time.Time
 	nextSeal    time.Time
 
 	running context.Context // ends when clients must leave
@@ -72,7 +71,7 @@ func (m *Member) startServer(founds bool, term uint64) (*server, error) {
 		return nil, err
 	}
 	shrinkWAL()
-	s := &server{began: time.Now()}
+	s := &server{}
 	cfg.Logger = newZapLogger(m.log, func(cause error) { m.beforeCrash(s, cause) })
 	cfg.ServerFeatureGate = features.NewDefaultServerFeatureGate(m.cfg.Name, cfg.Logger)
 	etcd, err := etcdserver.NewServer(cfg)

@@ -134,11 +134,10 @@ func (h *Holder) Neighbours() []*Holder { return h.domain.holders }
 type Config struct {
 	// Permit is the length of a permit on a quiet link.
 	Permit time.Duration
-	// Stages and StepDelay are the model's.
-	Stages    int
-	StepDelay time.Duration
-	Random    *rand.Rand
-	Logger    *slog.Logger
+	// Stages is the model's.
+	Stages int
+	Random *rand.Rand
+	Logger *slog.Logger
 }
 
 // Detector judges the holders of one gateway. It is not safe for concurrent use.

@@ -88,11 +88,6 @@ func (f *Fleet) Bears(h *Holder, exposure time.Duration) bool {
 // LoadsInTime reports whether a holder would soon enough have its standbys in its engine, if they took over now.
 func LoadsInTime(h *Holder) bool { return h.Report.Loads <= maxExposed }
 
-// Takes is Bears for a generation that the holder does not have yet.
-func (f *Fleet) Takes(h *Holder, exposure time.Duration) bool {
-	return exposure <= f.ownLimit(h) && h.Report.Exposed+exposure <= f.exposedLimit(h)
-}
-
 // ChargeExposure counts the positions that a new generation finds in a holder's store. They are there
 // at once, long before a copy could be. A peer that has stored them too need only load them.
 func (f *Fleet) ChargeExposure(h *Holder, found int, common Prefix) {

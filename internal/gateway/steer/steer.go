@@ -118,7 +118,7 @@ func New(config Config) *Gateway {
 	s := &Gateway{
 		config: config, fingerprint: roster.Fingerprint(config.Spec), fleet: placement.NewFleet(config.Spec, config.Random),
 		health: health.New(health.Config{
-			Permit: config.Permit, Stages: config.Spec.Stages, StepDelay: config.Spec.StepDelay, Random: config.Random, Logger: config.Logger,
+			Permit: config.Permit, Stages: config.Spec.Stages, Random: config.Random, Logger: config.Logger,
 		}),
 		view: view{byName: map[string]*listing{}, byInstance: map[uint64]*listing{}}, admission: newAdmission(config.Spec),
 		sentAway: map[departure]clock.Time{}, searches: map[uint64]*search{},

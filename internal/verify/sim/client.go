@@ -27,7 +27,6 @@ type client struct {
 	want        []model.Token // nil if the model is not deterministic
 	stream      *stream
 	leaving     *stream // whose gateway drains
-	unheard     int     // hang-ups that have yet to reach their gateways
 	relaying    int     // streams that are on their way to another cell
 	refusals    int
 	connectedAt time.Duration
@@ -196,9 +195,7 @@ func (c *client) refuse(err error) {
 func (c *client) hangUp(delay time.Duration) {
 	s := c.stream
 	if c.stream = nil; s != nil {
-		c.unheard++
 		c.world.after(delay, func() {
-			c.unheard--
 			s.gateway.turn(func(now clock.Time) { s.cancel(now) })
 		})
 	}
