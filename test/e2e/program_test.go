@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io/fs"
 	"os"
@@ -25,10 +26,26 @@ const patience = time.Minute
 var (
 	programPath string
 	// seats keeps the tests' clusters from starving each other.
-	seats = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
+	seats = make(chan struct{}, max(fewestSeats(), runtime.GOMAXPROCS(0)/2))
 )
 
+// Two at a time, the tests outlast go test's ten minutes, mostly in waiting. But the race detector leaves no CPU for more.
+func fewestSeats() int {
+	if detectsRaces() {
+		return 2
+	}
+	return 4
+}
+
+func detectsRaces() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
 func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", fmt.Sprint(max(cap(seats), runtime.GOMAXPROCS(0)))); err != nil {
+		panic(err)
+	}
 	dir, err := os.MkdirTemp("", "baton-e2e-")
 	if err != nil {
 		panic(err)
@@ -52,7 +69,7 @@ var buildProgram = sync.OnceValue(func() error {
 		return nil
 	})
 	args := []string{"build", "-buildvcs=false", "-o", programPath}
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if detectsRaces() {
 		args = append(args, "-race")
 	}
 	if output, err := exec.Command("go", append(args, "../../cmd/baton")...).CombinedOutput(); err != nil {
