@@ -111,3 +111,16 @@ These figures are from shortly before 3aab045. Rows with three of them ran on 8-
 | `lone-peer` | Kill | 246; 268; 290 ms | 1,000 |
 | `straggler` | Worst extra wait | 204; 169; 265 ms | 1,500 |
 | `overhead` | CPU a step | **6.7; 7.2; 7.4 µs** | 6 |
+
+## `peak` on one host
+
+Three runs of each in turn on a 32-core AMD EPYC guest, with seeds 84501 to 84503 and `-check-every 20`. All kept the promises, and refused nothing.
+
+| | Goal | f452ec26 | 4184008 |
+| --- | --: | --: | --: |
+| Kill, ms | 400 | 266 to 287 | 278 to 295 |
+| Pause, ms | 1,000 | 309 to 460 | 372 to 398 |
+| Drain, move or join, ms | 50 | 31 to 40 | 28 to 37 |
+| First token, p99, ms | 2,000 | 1,239 to 1,274 | 1,238 to 1,249 |
+| CPU for a step, µs | | 439 to 458 | 405 to 440 |
+| GiB | 14 | **14.6 to 14.8** | **14.1 to 14.3** |
