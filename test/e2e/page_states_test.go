@@ -109,6 +109,7 @@ func TestLivePageKnowsWhatIsMissingThroughARestart(t *testing.T) {
 
 func TestLivePageShowsAnotherGatewaysFailoverAndDeath(t *testing.T) {
 	r, page := watchedRig(t, shape{gateways: 2, gatewayFlags: calm})
+	completeAs(t, r.cluster.URLs()[1], "order<i>&17") // early, so that the gateway's last count of its streams leaves it out
 	stream := open(t, newClient(t, r.cluster.URLs()[1:], expectations{}), "elsewhere", endless)
 	victim := r.busy(2).Name
 	page.await(`$(".series.mean").getAttribute("d")`)
@@ -120,7 +121,6 @@ func TestLivePageShowsAnotherGatewaysFailoverAndDeath(t *testing.T) {
 	page.lookUp(" " + stream.ID())
 	page.await(fmt.Sprintf(`$("#story").innerText.includes("by gateway/1") && $("#story").innerText.includes("left %s")`, victim))
 	page.fitsEveryScreen("lookup")
-	completeAs(t, r.cluster.URLs()[1], "order<i>&17")
 	page.lookUp("order<i>&17")
 	page.await(`$("#story").innerText.includes("order<i>&17") && $("#story").innerText.includes("completed after 3 tokens")`)
 	page.lookUp("cmpl-000000000000000000000000")
