@@ -142,3 +142,16 @@ func TestAMemberThatSleptLongThroughARevivalKeepsItsVote(t *testing.T) {
 		t.Errorf("the members were %v, and are now %v", before, after)
 	}
 }
+
+// A wakes before C has missed B, so C leads on, in a term in which it has committed.
+func TestALostHistoryConfirmsNoLeader(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 3)
+	b.fork(1, 0)
+	b.members[1:2].Signal(syscall.SIGSTOP)
+	b.members[:1].Signal(syscall.SIGCONT)
+	b.members[1:2].Kill()
+	b.wipe(b.members[1])
+	b.must(b.members[1:2].Start())
+	b.awaitReason(b.members[1], "baton member reset")
+}

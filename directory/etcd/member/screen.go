@@ -153,6 +153,9 @@ func (s *screen) Process(ctx context.Context, m *raftpb.Message) error {
 	if m.GetType() == raftpb.MsgAppResp && !s.hear(m) {
 		return nil
 	}
+	if m.GetType() == raftpb.MsgHeartbeatResp && s.isStray(m.GetFrom()) {
+		m.Context = nil // which would confirm a read, and so show a quorum that can commit nothing
+	}
 	if m.GetType() == raftpb.MsgSnap && s.server.serving.Load() && revivalOf(m.GetTerm()) > revivalOf(s.server.etcd.Term()) {
 		s.server.outdated.Store(true) // its watchers may have seen revisions that now mean something else
 		return errMissedRevival
@@ -189,12 +192,17 @@ func (s *screen) RemovePeer(id types.ID) {
 	delete(s.followers, uint64(id))
 }
 
-// strays returns the members whose history this one lacks, if it leads.
-func (s *screen) strays() (names []string) {
+// isStray reports whether this member leads, and lacks the history of another.
+func (s *screen) isStray(id uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	f := s.followers[id]
+	return f != nil && s.led == s.term.Load() && (f.ahead || f.astray)
+}
+
+func (s *screen) strays() (names []string) {
 	for _, member := range s.server.etcd.Cluster().Members() {
-		if f := s.followers[uint64(member.ID)]; f != nil && s.led == s.term.Load() && (f.ahead || f.astray) {
+		if s.isStray(uint64(member.ID)) {
 			names = append(names, member.Name)
 		}
 	}
