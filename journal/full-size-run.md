@@ -42,3 +42,9 @@ A stage now says so at 1.4 s. In a script with slow renewals, 14 stages of strea
 **Scattered streams come home too slowly.** 25 s after the zone's return, segments were still a third above the calm's. Under churn they rose by only 13%.
 
 The zone's 1,342 ms were not traced. Its worst stream had moved all four stages within 0.3 s, so the time went after that.
+
+## The second question
+
+This too was written before its run.
+
+Does the later warning end the needless moves, and do the refusals end with them? One host cannot say: its renewals are so quick that the old code moves nothing there either. The simulator shows the first half (no move in 120 outages with slow renewals, against 650), but it has no tunnels to fill. Both the slow renewals and the full tunnels came from the fleet's size, so the run takes the same 190 machines, once, with a new seed.
