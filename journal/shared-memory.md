@@ -6,7 +6,7 @@ A Python engine that only copies took 2 to 5 ms for a call of 128 × 16 KiB. Two
 
 ## The design
 
-The engine attaches a file's descriptor to a reply, and baton maps it. [The protocol](../docs/engines.md#shared-memory) has the details.
+The engine attaches a file's descriptor to a reply, and baton maps it. [The protocol](../docs/engine-protocol.md#shared-memory) has the details.
 
 - **The offer changes no byte on the socket.** A new field in the spec is refused by 4184008. A new field in the greeting, or a new request, may end an old engine. A descriptor is dropped unseen by a plain read, so there is no negotiation.
 - **Only opaque bytes are shared.** baton copies them out once. Counts, notes and indexes stay on the socket, so an engine cannot change a length after it was checked.

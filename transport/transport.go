@@ -39,7 +39,8 @@ type Transport interface {
 // Listener accepts connections.
 type Listener interface {
 	// Accept returns the next connection, already authenticated if the transport does that.
-	// It returns an error only once the listener is closed.
+	// The layer above trusts every frame. A secret for this can come from key.Key.Derive.
+	// Accept returns an error only once the listener is closed.
 	Accept() (Conn, error)
 	// Address is the host:port that the listener is bound to.
 	Address() string

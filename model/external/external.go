@@ -1,5 +1,5 @@
 // Package external is a model whose engine and tokenizer run in another process, in any language.
-// It speaks the protocol of docs/engines.md over a Unix socket.
+// It speaks the protocol of docs/engine-protocol.md over a Unix socket.
 package external
 
 import (

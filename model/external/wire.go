@@ -8,7 +8,7 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-// This file has the protocol's constants. docs/engines.md describes it for those who write an engine.
+// This file has the protocol's constants. docs/engine-protocol.md describes it for those who write an engine.
 //
 // baton sends one request, and the engine sends one reply. Each is a frame: a byte for its kind,
 // a u32 for the length of its body, and the body. Numbers are little-endian.

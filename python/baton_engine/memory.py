@@ -1,4 +1,4 @@
-"""The memory that a connection shares with baton. docs/engines.md describes how it is used."""
+"""The memory that a connection shares with baton. docs/engine-protocol.md describes it."""
 
 import mmap
 import os

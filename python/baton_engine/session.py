@@ -1,4 +1,4 @@
-"""One connection from baton. docs/engines.md describes the protocol."""
+"""One connection from baton. docs/engine-protocol.md describes the protocol."""
 
 import dataclasses
 import json
