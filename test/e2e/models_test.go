@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"fernhollow.example/baton/internal/operate/status"
+	"fernhollow.example/baton/internal/verify/freeze"
 )
 
 // pipeline starts both stages of a model and some gateways, which it returns.
@@ -201,7 +202,7 @@ func TestOneModelsAPIKeysDoNotOpenAnotherThatHasNone(t *testing.T) {
 	}
 
 	// While the open gateway is away, the proxy finds that all the others have keys.
-	must(t, syscall.Kill(keyless[0].PID, syscall.SIGSTOP))
+	must(t, freeze.Process(keyless[0].PID))
 	p.awaitReady(1)
 	wantIn(t, fmt.Sprint(fromAPage("fake", "one")), "200")
 	must(t, syscall.Kill(keyless[0].PID, syscall.SIGCONT))

@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/verify/freeze"
 )
 
 func TestAProxySleepsWithoutBlameAndDrainsOnSIGTERM(t *testing.T) {
@@ -17,7 +19,7 @@ func TestAProxySleepsWithoutBlameAndDrainsOnSIGTERM(t *testing.T) {
 	stream, holdsItOpen := open(t, through, "to the end", 300), open(t, through, "stay", endless)
 
 	proxy.signal(syscall.SIGHUP)
-	proxy.signal(syscall.SIGSTOP)
+	must(t, freeze.Process(proxy.cmd.Process.Pid))
 	time.Sleep(3 * time.Second) // longer than any silence that it allows a gateway
 	proxy.signal(syscall.SIGCONT)
 	proxy.signal(syscall.SIGTERM)

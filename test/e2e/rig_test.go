@@ -16,6 +16,7 @@ import (
 	"fernhollow.example/baton/internal/operate/cluster"
 	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/verify/freeze"
 	"fernhollow.example/baton/model"
 	"fernhollow.example/baton/model/fake"
 )
@@ -190,6 +191,9 @@ func (r *rig) kill(names ...string) {
 func (r *rig) freeze(names ...string) (wake func()) {
 	r.t.Helper()
 	first, pids := len(r.faults), r.hit(syscall.SIGSTOP, names)
+	for _, pid := range pids {
+		must(r.t, freeze.Process(pid))
+	}
 	return func() {
 		for i, pid := range pids {
 			must(r.t, syscall.Kill(pid, syscall.SIGCONT))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/operate/status"
+	"fernhollow.example/baton/internal/verify/freeze"
 )
 
 func TestUpKeepsRunningItsOwnProgramOnceTheFileIsReplaced(t *testing.T) {
@@ -67,7 +68,7 @@ func TestAHolderThatOutlivedAFailedMoveCanBeStopped(t *testing.T) {
 	begin(t)
 	d, cluster := up(t, t.TempDir(), "--replicas=1", "--directories=1", "--lease=5s")
 	holder := cluster.awaitState(stageName(0, 0), status.Serving)
-	must(t, syscall.Kill(holder.PID, syscall.SIGSTOP)) // so that it does not leave for the newcomer
+	must(t, freeze.Process(holder.PID)) // so that it does not leave for the newcomer
 	background(t, append([]string{"move", holder.Name}, cluster.flags...)...)
 	newcomer := cluster.awaitRow("a newcomer", func(p status.Process) bool { return p.Name == holder.Name && p.PID != holder.PID })
 	must(t, syscall.Kill(newcomer.PID, syscall.SIGKILL))

@@ -17,6 +17,7 @@ import (
 
 	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/sys/tuning"
+	"fernhollow.example/baton/internal/verify/freeze"
 )
 
 // nodeLog returns what the processes of a name have logged under `baton up`.
@@ -83,8 +84,8 @@ func TestAStageWithNoLeaseIsAliveButNotReady(t *testing.T) {
 	}
 	awaitProbes(http.StatusOK)
 	member, juror := cluster.awaitState("directory/0", status.Serving), cluster.awaitState("gateway/0", status.Serving)
-	must(t, syscall.Kill(member.PID, syscall.SIGSTOP))
-	must(t, syscall.Kill(juror.PID, syscall.SIGSTOP))
+	must(t, freeze.Process(member.PID))
+	must(t, freeze.Process(juror.PID))
 	awaitProbes(http.StatusServiceUnavailable)
 	must(t, syscall.Kill(juror.PID, syscall.SIGCONT))
 	must(t, syscall.Kill(member.PID, syscall.SIGCONT))

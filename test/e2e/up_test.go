@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"fernhollow.example/baton/internal/operate/status"
+	"fernhollow.example/baton/internal/verify/freeze"
 )
 
 // up runs `baton up` with one replica, and returns once it says that it is ready.
@@ -75,8 +76,8 @@ func TestUpLeavesNothingBehindAndRunsAgain(t *testing.T) {
 			t.Errorf("epoch %d follows epoch %d of the run before", epoch, lastEpoch)
 		}
 		lastEpoch = report.Endpoints[0].Epoch
-		must(t, syscall.Kill(report.Endpoints[0].PID, syscall.SIGSTOP))
-		must(t, syscall.Kill(report.Gateways[0].PID, syscall.SIGSTOP))
+		must(t, freeze.Process(report.Endpoints[0].PID))
+		must(t, freeze.Process(report.Gateways[0].PID))
 		left := func() error {
 			if i := slices.IndexFunc(report.All(), func(p status.Process) bool { return isRunning(p.PID) }); i >= 0 {
 				return fmt.Errorf("%s outlived a baton up that got %v", report.All()[i].Name, signal)

@@ -20,6 +20,7 @@ import (
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/etcd/member"
 	"fernhollow.example/baton/internal/sys/tuning"
+	"fernhollow.example/baton/internal/verify/freeze"
 	"fernhollow.example/baton/key"
 )
 
@@ -166,8 +167,9 @@ func (m *Member) start() error {
 // Signal signals the members that are running.
 func (c Cluster) Signal(signal syscall.Signal) {
 	for _, m := range c {
-		if m.process != nil {
-			_ = m.process.Process.Signal(signal) // fails only if it has exited
+		running := m.process != nil && m.process.Process.Signal(signal) == nil
+		if running && signal == syscall.SIGSTOP {
+			_ = freeze.Process(m.process.Process.Pid) // it may have exited since
 		}
 	}
 }
