@@ -17,7 +17,7 @@ const (
 	covered effect = "covered"
 	// A drain, a move, a join or a reset. It excuses nothing.
 	planned effect = "planned"
-	// "A directory member, the leader included: Nothing."
+	// "A directory member, the leader included: Nothing." "The whole directory is down, cut off or wiped: Nothing".
 	memberLost effect = "member lost"
 	// "Its streams are cut, which is a definite failure." http.md: "A starting gateway lets clients
 	// wait for up to 0.7 s, and then answers 503."

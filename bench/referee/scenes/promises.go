@@ -24,7 +24,7 @@ var promises = []promise{
 	{"resume", "a resume is taken, and keeps the completion's id", resumes},
 	{"comments", "a resumable stream is never silent for 2.5 s", neverSilent},
 	{"cut-off", "a cut-off gateway refuses work and lets resumable streams go", cutOff},
-	{"member", "streams do not notice a directory member's loss", memberUnnoticed},
+	{"member", "streams do not notice a member's loss, or a cut from the directory", memberUnnoticed},
 	{"epochs", "a name's epoch only rises, and has one holder", epochsRise},
 	{"step-once", "no step runs twice", nil},
 	{"no-redo", "drains, moves, resumes, slow calls and full memory redo no step", nil},

@@ -134,7 +134,8 @@ func gatewayLosses(s *scene) {
 			g, n := gateway(), s.victim()
 			s.together(func() { s.freeze(gatewayFrozen, tooLong, g) }, func() { s.move(n, stageDrainLimit) })
 		},
-		cutFrom(s.all(), briefly), cutFrom(s.role(testbed.Directory), 5*time.Second),
+		cutFrom(s.all(), briefly),
+		func() { s.cut(memberLost, 8*time.Second, testbed.BothWays, one(gateway()), s.role(testbed.Directory)) },
 		cutFrom(s.role(testbed.Stage), briefly), cutFrom(s.holders(s.random.IntN(stages)), 5*time.Second))
 
 	// Neither gateway can tell the stages that its clients have gone.
