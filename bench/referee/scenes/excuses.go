@@ -31,8 +31,7 @@ const (
 	// http.md: "If there is another gateway, a draining one cuts its resumable streams one by one over 450 ms."
 	gatewayDraining effect = "gateway draining"
 	// "With no live replica of a stage, new requests are refused, and accepted ones wait that long
-	// for one." With no quorum: "Streams pause when leases can no longer be proven, and new requests
-	// get 503. When it returns they go on under the same epochs; after 29 s they fail."
+	// for one."
 	outage effect = "outage"
 	// "Every node claims its name again, and generations are rebuilt."
 	wiped effect = "wiped"

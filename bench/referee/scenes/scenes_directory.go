@@ -24,7 +24,7 @@ func outages(s *scene) {
 		return func() {
 			members, before := majority(), s.failovers()
 			s.keepsEpochs("quorum", "a lost quorum", func() {
-				s.together(func() { lose(members...).RefuseAfter = refuseAfter }, func() {
+				s.together(func() { lose(members...) }, func() {
 					time.Sleep(lease)
 					_, err := s.status()
 					s.expect("quorum", err != nil && strings.Contains(err.Error(), "quorum"), "status did not fail for lack of a quorum (%v)", err)
@@ -36,8 +36,8 @@ func outages(s *scene) {
 	}
 	stage := func() []*node { return s.holders(s.random.IntN(stages)) }
 	s.shuffled(
-		noQuorum(func(members ...*node) *Fault { return s.kill(outage, short, members...) }),
-		noQuorum(func(members ...*node) *Fault { return s.freeze(outage, fatal, members...) }),
+		noQuorum(func(members ...*node) *Fault { return s.kill(memberLost, short, members...) }),
+		noQuorum(func(members ...*node) *Fault { return s.freeze(memberLost, fatal, members...) }),
 		func() { s.freeze(outage, short, stage()...).RefuseAfter = refuseAfter },
 		func() { s.kill(outage, fatal, stage()...).RefuseAfter = time.Second })
 	s.finish()
@@ -77,7 +77,7 @@ func disks(s *scene) {
 			s.must(os.CopyFS(n.Disk(), os.DirFS(backup(n))))
 		}),
 		func() {
-			s.keepsEpochs("disks", "a restart of all members", func() { s.kill(outage, briefly, members...) })
+			s.keepsEpochs("disks", "a restart of all members", func() { s.kill(memberLost, briefly, members...) })
 		})
 
 	wipe := func(victims ...*node) func() {
