@@ -35,7 +35,7 @@ Gateways' own traces cover every stream. Their longest gap between tokens was 28
 
 **The directory's loss set off 121,814 needless moves.** Half a second after it, 83 of 84 gateways began to call single stages slow, all over their cells. A stage whose lease is running out hands its work over, and it said so at 0.94 s after its last renewal. Renewals took about 0.1 s here, and a holder asks its jury later when they are slow: at 0.89 s. That left the jury 45 ms. On one host, and in the simulator, renewals had been too quick to show it.
 
-A stage now says so at 1.4 s. In a script with slow renewals, 14 stages of streams moved before that change, and none after. It has not been run at full size.
+A stage now says so at 1.4 s. In a script with slow renewals, 14 stages of streams moved before that change, and none after.
 
 **The refusals probably followed from that.** The moves scattered streams, a stage machine's segments rose by half, and the first refusal came a second later. All were 429s from gateways that were behind, most for their network. Two gateways shared each tunnel, where the first plan had one. That link is inferred, and not shown.
 
@@ -48,3 +48,18 @@ The zone's 1,342 ms were not traced. Its worst stream had moved all four stages 
 This too was written before its run.
 
 Does the later warning end the needless moves, and do the refusals end with them? One host cannot say: its renewals are so quick that the old code moves nothing there either. The simulator shows the first half (no move in 120 outages with slow renewals, against 650), but it has no tunnels to fill. Both the slow renewals and the full tunnels came from the fleet's size, so the run takes the same 190 machines, once, with a new seed.
+
+## The second run
+
+This is 4f6cc067 with seed 23, on newly lent machines of the same sizes. **It was far worse, from before the first fault, and broke the 5 s promise.** No request failed.
+
+| Event | Worst extra wait, ms | Refused | Segments a second from a stage machine |
+| --- | --: | --: | --: |
+| None | 12,633 | 1,318 | 53,000 |
+| Five changes a second | 11,613 | 4,402 | 59,000 |
+| A machine loses power | 5,740 | 2,352 | 56,000 |
+| One loses most of its CPU | 6,815 | 804 | 54,000 |
+| 41 of 125 are cut off | 5,480 | 687 | 79,000 |
+| The directory loses its quorum | 6,551 | 2,085 | 70,000 |
+| A machine freezes meanwhile | 2,423 | 1,231 | 66,000 |
+| The directory returns | 13,801 | 3,666 | 60,000 |
