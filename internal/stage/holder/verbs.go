@@ -43,7 +43,7 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 	if from := b.isolation.Positions.From; position < from {
 		most = min(most, from-position)
 	}
-	count := h.addStep(b, min(most, b.room-position, b.in.Cursor-position), gather)
+	count := h.addStep(b, min(most, b.room-position, b.computable()-position), gather)
 	*counter += uint64(count)
 	h.doubt(b, position)
 	if position < b.prompt {
