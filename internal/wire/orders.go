@@ -296,7 +296,7 @@ func (m *SendCache) fields(c *codec.Codec) {
 	c.Bool(&m.Relaunched)
 }
 
-// Seal asks a reader to stop accepting its source once its cursor reaches At, and to answer Sealed.
+// Seal asks a reader to stop accepting its source once it has accepted and used its inputs up to At, and to answer Sealed.
 type Seal struct {
 	Pair
 	At int

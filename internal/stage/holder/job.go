@@ -295,6 +295,7 @@ func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time)
 	h.release(b)
 	h.reportReady(b)
 	h.grant(b, h.grantStep(b))
+	h.finishSeal(b)
 	h.finishYield(b)
 	h.schedule(b, now)
 }

@@ -201,9 +201,13 @@ func (h *Holder) seal(b *binding, m *wire.Seal) {
 	h.finishSeal(b)
 }
 
+// settled is how many inputs a binding's heir would need only for a rebuild. One that has merely
+// been accepted is dropped if the binding hands back, so its source must stay until it has been used.
+func (b *binding) settled() int { return min(b.in.Cursor, max(b.computed(), b.resume)) }
+
 func (h *Holder) finishSeal(b *binding) {
 	m := b.sealing
-	if m == nil || b.in.Source == m.Source && b.in.Cursor < m.At {
+	if m == nil || b.in.Source == m.Source && b.settled() < m.At {
 		return
 	}
 	b.sealing = nil

@@ -7,6 +7,12 @@ var tiersMutants = []policyMutant{
 	{"unused claims are lent", "TestUnsentBatchOutputsBlockNoStandardRequest", []patch{
 		{"stage/holder/memory.go", "h.lendUnused(bytes, now)", ""},
 	}},
+	{"a pause ends a slice", "TestAPausedPromptStopsInTheMiddleOfASlice", []patch{
+		{"stage/holder/verbs.go", "b.computable()-position", "b.in.Cursor-position"},
+	}},
+	{"a seal waits for its inputs' use", "TestAResultIsNotDroppedWithItsReader", []patch{
+		{"stage/holder/reading.go", "b.settled() < m.At", "b.in.Cursor < m.At"},
+	}},
 	{"no return to a newcomer", "TestAWaitingStreamDoesNotRunBesideItsResumeOnNewHolders", []patch{
 		{"gateway/placement/batch.go", "now-h.ServingSince < hangUpTime", "false"},
 	}},

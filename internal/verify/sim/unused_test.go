@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -52,7 +51,7 @@ func burstsBesideBatch(streams int) *workload {
 }
 
 // No process fails here, and batch work is only evicted.
-func TestKnownAResultIsDroppedWithItsReader(t *testing.T) {
+func TestAResultIsNotDroppedWithItsReader(t *testing.T) {
 	t.Parallel()
 	total := 0
 	for _, streams := range []int{24, 32, 40, 48} {
@@ -65,5 +64,7 @@ func TestKnownAResultIsDroppedWithItsReader(t *testing.T) {
 		measured(t, "with bursts of %d, %d steps began on a result that was computed twice", streams, second.count)
 		total += second.count
 	}
-	known.Fails(t, "moved-reader-drops-result", atMost("steps whose input was computed twice", total, 0))
+	if err := atMost("steps whose input was computed twice", total, 0); err != nil {
+		t.Error(err)
+	}
 }
