@@ -48,16 +48,16 @@ func (h *Holder) wantRefill(b *binding) {
 
 // tendRefills starts, feeds and ends refills. It waits for a Tick, since events come while bindings are being visited.
 func (h *Holder) tendRefills(now clock.Time) {
-	h.refilling = slices.DeleteFunc(h.refilling, func(b *binding) bool {
+	due := h.refilling
+	h.refilling = nil // a refill's memory can cost batch work its log, which adds to the list
+	for _, b := range due {
 		if h.needsRefill(b) {
 			h.tendRefill(b, now)
 		}
-		if h.needsRefill(b) {
-			return false
+		if h.wantRefill(b); !h.needsRefill(b) {
+			h.endRefill(b, now)
 		}
-		h.endRefill(b, now)
-		return true
-	})
+	}
 }
 
 // needsRefill is false for a spare, whose reader may come before its Activate and its source.
