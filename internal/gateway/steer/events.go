@@ -62,6 +62,9 @@ func (s policy) Closed(p *owner.Peer, why link.Reason, now clock.Time) {
 
 func (s policy) Evicted(p *owner.Peer, now clock.Time) {
 	s.health.Evicted(holderOf(p), now)
+	if session := p.Session(); session != nil && session.Ended() { // Closed does not come for one that this gateway ended
+		listingOf(p).askAgain()
+	}
 	s.countAnswers(p.Stage)
 }
 
