@@ -137,7 +137,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	o.unbind(old, wire.Unbind{}, now)
 	o.send(b.peer, &order, now)
 	if g.in.Cursor < g.left.passed && order.Resume > g.left.passed { // see readable
-		o.pump(g.slots[0].current)
+		o.pumpReaders(g)
 	}
 
 	if stage == len(g.slots)-1 {

@@ -74,7 +74,7 @@ func (o *Owner) takeTokens(s *link.Session, m *wire.Data, payload []byte, now cl
 		token, note := o.follow(g, binary.LittleEndian.Uint32(tokens[len(tokens)-model.TokenBytes:]), note)
 		o.emit(g, token, note, now)
 	} else if m.From < g.left.passed {
-		o.pump(g.slots[0].current) // see readable
+		o.pumpReaders(g) // see readable
 	}
 	if g.id != 0 && g.slots[len(g.slots)-1].current.phase == yielded {
 		o.repair(g, now)
@@ -129,10 +129,15 @@ func (o *Owner) emit(g *Generation, token model.Token, note []byte, now clock.Ti
 	case g.history.Len() == g.positions:
 		o.end(g, nil, false, now)
 	default:
-		o.pump(g.slots[0].current)
-		for _, reader := range g.refills {
-			o.pump(reader)
-		}
+		o.pumpReaders(g)
+	}
+}
+
+// pumpReaders is for when more of the history can be read.
+func (o *Owner) pumpReaders(g *Generation) {
+	o.pump(g.slots[0].current)
+	for _, reader := range g.refills {
+		o.pump(reader)
 	}
 }
 

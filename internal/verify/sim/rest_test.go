@@ -35,6 +35,6 @@ func TestAPausedPromptStopsInTheMiddleOfASlice(t *testing.T) {
 	s.await("the preemption", func() bool { return job.stream.generation.PreemptedAt().Holders != nil })
 	last.engine.slowness = 0
 	full.SetMemory(plenty)
-	s.finishSmoothly()
+	measured(t, "%d steps were redone", s.finishSmoothly().RedoneSteps)
 	s.expect(found > 0 && job.preemptions > 0, "%d positions were found, and it had %d preemptions", found, job.preemptions)
 }

@@ -44,6 +44,7 @@ func TestSeedsInTiersThatOnceFailed(t *testing.T) {
 		22037:  "a stage moved while the next needed its log",
 		25912:  "a returning stream was sent less than its heir had to rebuild",
 		707757: "a search waited for an answer over a link that its gateway had ended",
+		911962: "a returning stream's refill was never sent the rest of the history",
 	} {
 		if r := runInTiers(seed, nil); !r.OK() {
 			t.Errorf("%s:\n%v", bug, &r)
