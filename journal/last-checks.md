@@ -10,6 +10,9 @@ A cluster of 4184008 had three members and two proxies, and a gateway and a repl
 | --- | --- | --: | --: | --: | --: |
 | 198eceef | 3 by 3 | 523 | 0 | 39,688 | 0 |
 | 198eceef | 4 by 2 | 827 | 0 | 68,210 | 0 |
+| 4f6cc067 | 3 by 4 | 398 | 0 | 36,805 | 0 |
+
+The checker rejects the third run, because new requests stopped 1.5 s before the last machine was back.
 
 The clients did a load balancer's job: a new request that the node under upgrade turned away went once to another. That happened 70 times in the second run.
 
@@ -51,6 +54,15 @@ The check of a record sees what clients sent and got, and each step that an engi
 **`cordon-full` was the checker's too.** A token has no room for a mark, so the checker tells which result was used by when a gateway spelled it. It took another request's spelling of the same 16-bit token for this one's. It now finds the one gateway that spelled the whole answer. `baton audit` agrees that no step was redone.
 
 The same guess could also hide a step run twice, by accepting a spelling from before the step. With that mended, a run that had shown 28 requests with repeated steps shows 31. Three other excuses were narrowed: for long drains, for tries at a frozen gateway, and for a lease that lapses when all gateways are lost. So earlier passes were judged a little more kindly.
+
+## Fresh seeds, with the stricter checker
+
+Only four runs were played on 33a2d1e2, with seed 5209. `everything` and `resumes` pass. Two fail with steps run twice, though all tokens were right. Neither was traced.
+
+- **`guests-all`:** 18 requests, after all gateways were killed while the directory was away. The stages were neither paused nor killed. The checker used to excuse this.
+- **`cordon-full`:** two requests, beside a gateway's drain in a full fleet. This may be the checker's guess again.
+
+On that commit the checker still notices both planted bugs and all 18 spoiled records, and `bad-crash` passes with its old seed.
 
 ## The witness
 
