@@ -124,3 +124,56 @@ Three runs of each in turn on a 32-core AMD EPYC guest, with seeds 84501 to 8450
 | First token, p99, ms | 2,000 | 1,239 to 1,274 | 1,238 to 1,249 |
 | CPU for a step, µs | | 439 to 458 | 405 to 440 |
 | GiB | 14 | **14.6 to 14.8** | **14.1 to 14.3** |
+
+## Losing a zone, later
+
+`zone-loss` runs 1,250 streams on 72 stages. Its 18 one-core machines, in three zones, are network namespaces on a 32-core AMD EPYC guest. These are one run each of c8ee897e, with seed 47201 and `-check-every 20`. No request failed or was refused.
+
+| Workload | Event | Goal, ms | Worst extra wait, ms |
+| --- | --- | --: | --: |
+| `zone-loss` | A zone loses power; is cut off; is short of CPU | 450 | 408; 327; **614** |
+| | Drains; is killed | 200; 300 | 77; 212 |
+| `rolling-losses` | Its four events | 350; 450; 350; 350 | 306; 334; 299; 86 |
+| `agents` | Kill; drain; power loss | 150; 100; 400 | 54; 52; 210 |
+| `large-stages` | Kill; freeze; drain | 150; 300; 100 | 16; 215; 20 |
+| `real-bytes` | Kill; freeze; move | 450; 600; 400 | 387; **776; 452** |
+
+In `whole-zone` the zone has gateways too. With each event played alone, its kill cost **660**, **429** and 345 ms (goal 400; a20c8c50), and its power loss 492, **767** and 477 (goal 500; 0c7b0010).
+
+## Losing the directory
+
+`no-directory` cuts a fleet off from its directory, and then kills most members. These are three runs of f452ec26 on a 32-core AMD EPYC guest, with seeds 84501 to 84503. No request failed or was refused.
+
+| Event | Goal, ms | Worst extra wait, ms |
+| --- | --: | --: |
+| The fleet is cut off from the directory | 100 | 23; 18; 39 |
+| The quorum is lost | 100 | 17; 20; 16 |
+| Meanwhile, a machine drains | 150 | 45; 22; 39 |
+| Is killed | 250 | 62; 82; 75 |
+| Freezes | 400 | 304; 291; 264 |
+| The directory returns | 120 | 94; 91; **121** |
+
+## Large fleets and large activations
+
+`bench/fleet-cost.sh` compares fleets of different sizes at the same load for each stage, on one 32-core host. Each figure is one run.
+
+| | 160 stages | 1,000, undivided | 1,000, in [cells](../docs/cells.md) |
+| --- | --: | --: | --: |
+| Sockets of a gateway | 330 | 2,004 | 384 |
+| Sockets of a stage | 15 | 73 | 17 |
+| Prompt tokens cached, behind a plain load balancer | 79.0% | 78.1% | 78.6% |
+
+These were measured on four cores of a busy host:
+
+| Figure | Measured | The limit | Method |
+| --- | --: | --: | --- |
+| First token of 32,768 positions, with 100 ms calls and 16 KiB activations | 2.8 to 3.1 s; up to 4.3 in a new cluster | 2.35 s | `bench/first-token.sh` |
+| A Python engine's call with 128 × 16 KiB | 0.37 to 0.52 ms | 0.22 ms | `go test -run '^$' -bench Call ./model/external` |
+
+## Overload
+
+![Goodput and waits against offered load, beside the release's](overload.svg)
+
+`bench/sweep.sh` made this on 8 cores, at commit 9f08b65, with clients that retry as the SDKs do. At ten times the capacity, goodput is 98% of the best rate. The first token's p99 is 2.7 s, against 22.5 s for the release.
+
+It holds less well when all processes share too few cores. With `peak` on 16 cores, first tokens took 13 s and one stream waited 5.7 s. A gateway with one core keeps only a third of its goodput at ten times the load. Checks on engines also take CPU: 144 stages that were held to one core waited 12 to 14 s, against 2 to 4 s in 4184008.
