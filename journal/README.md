@@ -146,6 +146,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Calls, windows and copies at a real model's sizes](real-sizes.md)
 - [2,000 stages and 100,000 streams](full-size-run.md)
 - [Figures of earlier commits](earlier-figures.md)
+- [The goals, and what was measured](last-measurements.md)
 
 ## The code and the manual
 
