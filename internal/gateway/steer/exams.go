@@ -141,9 +141,15 @@ func (s *Gateway) advance(e *exam, now clock.Time) {
 	closed := !waits() || e.late(now)
 	if disputed || alone && closed {
 		for _, t := range answered {
-			if !t.repeated && s.stillSits(t) {
+			if !s.stillSits(t) {
+				continue
+			}
+			if !t.repeated {
 				t.repeated, t.awaited = true, true
 				s.Advise(&t.peer, e.check(true), now)
+			}
+			if !disputed && (t.awaited || t.firm) {
+				break // its processes agree, so one speaks for the machine
 			}
 		}
 	}
