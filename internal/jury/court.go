@@ -34,6 +34,8 @@ type Court struct {
 	askAt    clock.Time          // when to see whether the renewal is late
 	rollCall rollCall
 
+	lapseSeenAt clock.Time // when the process first noticed its latest lapse
+
 	juror  juror
 	docket docket
 	guests guests

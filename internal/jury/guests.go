@@ -19,8 +19,6 @@ import (
 const (
 	// InviteEvery is the time between two calls of Invitations, each of which returns at most maxInvitations.
 	InviteEvery, maxInvitations = 500 * time.Millisecond, 8
-	// strandedAfter is how long a gateway with no lease waits for the directory to renew it. No stream waits longer.
-	strandedAfter = 30 * time.Second
 )
 
 // Invitation asks the process at a lost holder's address to serve as a guest.
@@ -72,12 +70,13 @@ func (c *Court) RenewGuest(now clock.Time) time.Duration {
 }
 
 // MayVisit reports whether the process may become a guest, as a new instance if it has had a name.
-// One that has work waits, since the directory may yet renew its lease.
+// One that would lose work by that waits, since the directory may yet renew its lease.
 func (c *Court) MayVisit(work int, now clock.Time) bool { return work == 0 && !c.links.Leased(now) }
 
 // Stranded reports whether a gateway should become a guest. Nobody invites it.
+// One that has just woken from a pause first has time to send a renewal.
 func (c *Court) Stranded(now clock.Time) bool {
-	return c.tenure != nil && now-c.tenure.Until() > strandedAfter
+	return c.tenure != nil && c.lapseSeenAt >= c.tenure.Until() && now-c.lapseSeenAt > c.askEvery()
 }
 
 // Invitations takes the lost holders in turn, if the gateway serves without the directory.

@@ -49,6 +49,9 @@ func (c *Court) askIfLate(now clock.Time) {
 	}
 	c.askAt = now + c.askEvery()
 	if lapsed := now >= c.tenure.Until(); lapsed { // a voucher would only keep the name from a successor
+		if c.lapseSeenAt < c.tenure.Until() {
+			c.lapseSeenAt = now
+		}
 		return
 	}
 	c.findContacts()

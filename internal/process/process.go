@@ -49,6 +49,7 @@ type Process struct {
 type Machine interface {
 	node.Machine
 	Live() int
+	AtStake(now clock.Time) int
 }
 
 // Prepare checks the model, and describes the process. Once it has succeeded, the process must [Process.Finish].
@@ -86,7 +87,7 @@ func (p *Process) Recorder() record.Log {
 func (p *Process) Listen(m Machine, answer func(node.Question) ([]byte, error)) (err error) {
 	p.Node, err = node.New(node.Config{
 		Directory: p.Config.Directory, Transport: p.Config.Transport, Listen: p.Config.Listen, Advertise: p.Config.Advertise,
-		Logger: p.Config.Logger, Audit: p.Recorder(), Meta: p.Info.Encode(), Load: m.Live, Answer: answer,
+		Logger: p.Config.Logger, Audit: p.Recorder(), Meta: p.Info.Encode(), Load: m.Live, AtStake: m.AtStake, Answer: answer,
 		Reclaim: true, Displaced: p.displaced, Juror: p.Juror,
 	}, m)
 	if err != nil {

@@ -1,6 +1,10 @@
 package health
 
-import "fernhollow.example/baton/internal/sys/clock"
+import (
+	"slices"
+
+	"fernhollow.example/baton/internal/sys/clock"
+)
 
 // judgeLease moves work off a holder whose lease is about to end while the gateway's goes on. It could not
 // deliver its last results afterwards, and those steps would run again.
@@ -8,4 +12,14 @@ func (d *Detector) judgeLease(h *Holder, now clock.Time) {
 	if h.Report.Lapsing && h.Link.Running() > 0 && !d.links.Lapsing(now) {
 		d.markSlow(lateMemory, now, h)
 	}
+}
+
+// EveryStageIsLeased reports whether some holder of each stage proves its lease. It asks the others for proof.
+func (d *Detector) EveryStageIsLeased(now clock.Time) bool {
+	proves := func(h *Holder) bool { return h.Link.Session() != nil && h.Link.Session().Proven(now) }
+	all := true
+	for _, stage := range d.byStage {
+		all = slices.ContainsFunc(stage, proves) && all
+	}
+	return all
 }

@@ -67,7 +67,7 @@ func (p *process) invite(invitation jury.Invitation) {
 
 // visit reports whether the process is a guest.
 func (p *process) visit(invitation jury.Invitation, now clock.Time) bool {
-	work := p.machine.(interface{ Live() int }).Live()
+	work := p.machine.(interface{ AtStake(clock.Time) int }).AtStake(now)
 	if p.draining || !p.court.MayVisit(work, now) {
 		return !p.draining && p.court.Guest() != nil
 	}

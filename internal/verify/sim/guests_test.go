@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // restart starts a dead process's successor. A stage's has the same address.
@@ -111,7 +109,7 @@ func TestAFleetThatHasLapsedServesAgainWithNoDirectory(t *testing.T) {
 	s := withJuries(t, 1, 1)
 	heal := s.directory.outage()
 	s.freezeFor(s.gateway(), betweenTurns, 3*time.Second)
-	s.runFor(36 * time.Second)
+	s.runFor(8 * time.Second)
 	s.restarts = 0
 	s.after(3*time.Second, heal)
 	s.expectUnnoticed(5 * time.Second)
@@ -214,9 +212,30 @@ func TestResumesKeepNoStageFromBecomingAGuest(t *testing.T) {
 	s.crash(old, betweenTurns, false, false)
 	s.restart(old)
 	s.runFor(5 * time.Second)
-	var verdict error
-	if slices.ContainsFunc(s.processes[:3], func(p *process) bool { return !p.isLeased() }) {
-		verdict = errors.New("a stage still has no lease")
+	s.expect(!slices.ContainsFunc(s.processes[:3], func(p *process) bool { return !p.isLeased() }), "measured: a stage still has no lease")
+	s.awaitClients()
+	s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "measured: a stream has failed")
+}
+
+func TestAGatewayThatOutlastsItsLeaseGoesOnAsAGuest(t *testing.T) {
+	for seed := range uint64(3) {
+		s := withJuries(t, seed, 3)
+		s.after(15*time.Second, s.directory.outage())
+		s.runFor(3 * time.Second)
+		s.freezeFor(s.crowd(9, 200)[0].stream.gateway, betweenTurns, 3*time.Second)
+		s.awaitClients()
+		measured(t, "seed %d: a stream waited %v", seed, longestWait(s.clients))
+		s.expect(longestWait(s.clients) < 5*time.Second, "want under 5 s")
+		s.expect(s.finish().RedoneSteps == 0, "measured: a step ran twice")
 	}
-	known.Fails(t, "resumes-hold-lapsed-stage", verdict)
+}
+
+// Its stages have lapsed with it, since it is their whole jury.
+func TestALoneGatewayWithWorkWaitsForTheDirectory(t *testing.T) {
+	s := withJuries(t, 1, 1)
+	c := s.streaming(10)
+	s.after(15*time.Second, s.directory.outage())
+	s.freezeFor(s.gateway(), betweenTurns, 3*time.Second)
+	s.awaitClients()
+	s.expect(c.err == nil && s.restarts == 0, "measured: %d processes started anew, and the stream ended with %v", s.restarts, c.err)
 }

@@ -93,7 +93,16 @@ var juryMutants = []policyMutant{
 		{"jury/guests.go", "work == 0 && ", ""},
 	}},
 	{"a gateway with no lease becomes a guest", "TestAFleetThatHasLapsedServesAgainWithNoDirectory", []patch{
-		{"jury/guests.go", "> strandedAfter", "> RideOut"},
+		{"jury/guests.go", "> c.askEvery()", "> RideOut"},
+	}},
+	{"it takes its streams along", "TestAGatewayThatOutlastsItsLeaseGoesOnAsAGuest", []patch{
+		{"gateway/steer/stake.go", "if s.health", "if false && s.health"},
+	}},
+	{"unless its stages have lapsed too", "TestALoneGatewayWithWorkWaitsForTheDirectory", []patch{
+		{"gateway/steer/stake.go", "if s.health", "if true || s.health"},
+	}},
+	{"later work holds no lapsed stage", "TestResumesKeepNoStageFromBecomingAGuest", []patch{
+		{"stage/holder/stake.go", "if o.boundAt", "if true || o.boundAt"},
 	}},
 	{"a guest takes its predecessor's place", "TestProcessesRestartWithNoDirectory", []patch{
 		{"jury/guests.go", "e.Address == guest.Address", "false"},
