@@ -56,8 +56,8 @@ type Config struct {
 	// Meta describes the node in the directory, and Load is its figure there. Load runs under the lock.
 	Meta []byte
 	Load func() int
-	// AtStake counts the work that a new instance would lose. Only Visit needs it. It runs under the lock.
-	AtStake func(now clock.Time) int
+	// MayStartAnew reports whether a new instance would cost no work. Only Visit needs it. It runs under the lock.
+	MayStartAnew func(now clock.Time) bool
 	// Reclaim makes a node outlast its epoch. A jury extends its lease while the directory is away.
 	// If the lease ends all the same, it claims its name again, as a new instance.
 	Reclaim bool

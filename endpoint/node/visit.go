@@ -27,7 +27,7 @@ func (n *Node) Visit(name string, meta []byte, invitation jury.Invitation) (gues
 		if n.leaving || n.announced != nil {
 			return
 		}
-		if n.court.MayVisit(n.config.AtStake(now), now) {
+		if n.court.MayVisit(n.config.MayStartAnew, now) {
 			n.beginVisit(name, meta, invitation, now)
 		}
 		if n.court.Guest() != nil {

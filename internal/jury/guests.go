@@ -71,7 +71,9 @@ func (c *Court) RenewGuest(now clock.Time) time.Duration {
 
 // MayVisit reports whether the process may become a guest, as a new instance if it has had a name.
 // One that would lose work by that waits, since the directory may yet renew its lease.
-func (c *Court) MayVisit(work int, now clock.Time) bool { return work == 0 && !c.links.Leased(now) }
+func (c *Court) MayVisit(mayStartAnew func(clock.Time) bool, now clock.Time) bool {
+	return !c.links.Leased(now) && mayStartAnew(now)
+}
 
 // Stranded reports whether a gateway should become a guest. Nobody invites it.
 // One that has just woken from a pause first has time to send a renewal.

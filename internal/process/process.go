@@ -49,7 +49,7 @@ type Process struct {
 type Machine interface {
 	node.Machine
 	Live() int
-	AtStake(now clock.Time) int
+	MayStartAnew(now clock.Time) bool
 }
 
 // Prepare checks the model, and describes the process. Once it has succeeded, the process must [Process.Finish].
@@ -87,7 +87,7 @@ func (p *Process) Recorder() record.Log {
 func (p *Process) Listen(m Machine, answer func(node.Question) ([]byte, error)) (err error) {
 	p.Node, err = node.New(node.Config{
 		Directory: p.Config.Directory, Transport: p.Config.Transport, Listen: p.Config.Listen, Advertise: p.Config.Advertise,
-		Logger: p.Config.Logger, Audit: p.Recorder(), Meta: p.Info.Encode(), Load: m.Live, AtStake: m.AtStake, Answer: answer,
+		Logger: p.Config.Logger, Audit: p.Recorder(), Meta: p.Info.Encode(), Load: m.Live, MayStartAnew: m.MayStartAnew, Answer: answer,
 		Reclaim: true, Displaced: p.displaced, Juror: p.Juror,
 	}, m)
 	if err != nil {

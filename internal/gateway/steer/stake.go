@@ -2,11 +2,12 @@ package steer
 
 import "fernhollow.example/baton/internal/sys/clock"
 
-// AtStake is how many generations could lose their state if the gateway became a guest. A new instance takes them
-// over from stages that have leases. Stages that have none would have to start anew too, unless the directory returns.
-func (s *Gateway) AtStake(now clock.Time) int {
+// MayStartAnew reports whether a gateway with no lease would gain by becoming a guest. A new instance takes its streams'
+// state over from stages that have leases. Stages that have none would lose it, and the directory may yet renew them.
+// A gateway that is cut off would only forget that, and take clients back.
+func (s *Gateway) MayStartAnew(now clock.Time) bool {
 	if s.health.EveryStageIsLeased(now) {
-		return 0
+		return true
 	}
-	return s.Live()
+	return s.Live() == 0 && !s.health.CutOff()
 }

@@ -1,15 +1,14 @@
 package holder
 
-import "fernhollow.example/baton/internal/sys/clock"
+import (
+	"slices"
 
-// AtStake is how many generations were running when the lease ended, and could go on if the directory renewed it.
-// Those of a gateway that came later have not run here, and wait for the holder to become a guest.
-func (h *Holder) AtStake(now clock.Time) (count int) {
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// MayStartAnew reports whether no work is left that was running when the lease ended, and could go on after a renewal.
+// That of a gateway which came later has not run here, and waits for the holder to become a guest.
+func (h *Holder) MayStartAnew(now clock.Time) bool {
 	leaseEnd := now + h.links.LeaseLeft(now)
-	for _, o := range h.owners {
-		if o.boundAt < leaseEnd {
-			count += o.live
-		}
-	}
-	return count
+	return !slices.ContainsFunc(h.owners, func(o *owner) bool { return o.live > 0 && o.boundAt < leaseEnd })
 }

@@ -67,8 +67,8 @@ func (p *process) invite(invitation jury.Invitation) {
 
 // visit reports whether the process is a guest.
 func (p *process) visit(invitation jury.Invitation, now clock.Time) bool {
-	work := p.machine.(interface{ AtStake(clock.Time) int }).AtStake(now)
-	if p.draining || !p.court.MayVisit(work, now) {
+	mayStartAnew := p.machine.(interface{ MayStartAnew(clock.Time) bool }).MayStartAnew
+	if p.draining || !p.court.MayVisit(mayStartAnew, now) {
 		return !p.draining && p.court.Guest() != nil
 	}
 	if p.links.Identity().Name != "" {

@@ -239,3 +239,17 @@ func TestALoneGatewayWithWorkWaitsForTheDirectory(t *testing.T) {
 	s.awaitClients()
 	s.expect(c.err == nil && s.restarts == 0, "measured: %d processes started anew, and the stream ended with %v", s.restarts, c.err)
 }
+
+func TestAGatewayThatIsCutOffDoesNotBecomeAGuest(t *testing.T) {
+	for _, gateways := range []int{3, 1} {
+		s := withJuries(t, 1, gateways)
+		s.directory.outage()
+		gateway := s.crowd(9, 200)[0].stream.gateway
+		s.after(40*time.Second, isolate(s.world, gateway))
+		s.runFor(10 * time.Second)
+		s.expect(gateway.guest == nil, "measured: with %d gateways, it serves as a guest of nobody", gateways)
+		s.runFor(40 * time.Second)
+		err := gateway.owner.Admits(gateway.clock())
+		s.expect(err == nil, "measured: with %d gateways, it does not serve after the cut: %v", gateways, err)
+	}
+}

@@ -90,7 +90,7 @@ var juryMutants = []policyMutant{
 		{"jury/guests.go", "t == nil || !c.links.Leased(now)", "t == nil"},
 	}},
 	{"no guest drops work", "TestAStageWithWorkWaitsForTheDirectoryThoughItIsInvited", []patch{
-		{"jury/guests.go", "work == 0 && ", ""},
+		{"jury/guests.go", " && mayStartAnew(now)", ""},
 	}},
 	{"a gateway with no lease becomes a guest", "TestAFleetThatHasLapsedServesAgainWithNoDirectory", []patch{
 		{"jury/guests.go", "> c.askEvery()", "> RideOut"},
@@ -102,7 +102,10 @@ var juryMutants = []policyMutant{
 		{"gateway/steer/stake.go", "if s.health", "if true || s.health"},
 	}},
 	{"later work holds no lapsed stage", "TestResumesKeepNoStageFromBecomingAGuest", []patch{
-		{"stage/holder/stake.go", "if o.boundAt", "if true || o.boundAt"},
+		{"stage/holder/stake.go", " && o.boundAt < leaseEnd", " && leaseEnd != 0"},
+	}},
+	{"a gateway that is cut off is no guest", "TestAGatewayThatIsCutOffDoesNotBecomeAGuest", []patch{
+		{"gateway/steer/stake.go", " && !s.health.CutOff()", ""},
 	}},
 	{"a guest takes its predecessor's place", "TestProcessesRestartWithNoDirectory", []patch{
 		{"jury/guests.go", "e.Address == guest.Address", "false"},
