@@ -42,3 +42,9 @@ A stage now says so at 1.4 s. In a script with slow renewals, 14 stages of strea
 **Scattered streams come home too slowly.** 25 s after the zone's return, segments were still a third above the calm's. Under churn they rose by only 13%.
 
 The zone's 1,342 ms were not traced. Its worst stream had moved all four stages within 0.3 s, so the time went after that.
+
+## A second look at the 1.4 s
+
+"The jury was asked and did not answer" would be a fact in place of that threshold. It was not built: a holder asks a bare majority, so one dead juror leaves a round unanswered while the lease is in no danger. The threshold was tried in 120 simulated outages, with renewals 0 to 600 ms slow, and up to two jurors frozen at the same moment. No stream moved, where the earlier threshold made 650 moves.
+
+With real processes, 64 stages and 100 streams, the history had no move at a cut from the directory, at the loss of its quorum, or at its return. That host could not delay renewals, and the earlier threshold moved nothing there either.

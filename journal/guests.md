@@ -14,7 +14,7 @@ A guest makes up a name that has its instance in it. Nobody else can get that na
 | How is it found? | Gateways call at the addresses of the stages that they have lost, 16 a second at most | Calling at every address has 200 gateways dial 2,000 stages. A record in a link's refusal misses stages that left before the outage |
 | When does a stage whose lease has lapsed start anew? | When it is invited and has no work | Starting anew after one lease drops state that a renewal would have kept |
 | How does a gateway start? | From the view and cordons that it saves every 2 s | Other gateways could send theirs, but a lone gateway has none |
-| And one whose lease has lapsed? | After 30 s, when none of its streams is left | Sooner would cost an idle fleet its cached prefixes in a short blackout |
+| And one whose lease has lapsed? | Within a second, unless that would lose work or it is cut off | A wait of 30 s, as told below |
 
 With real processes on a busy host, in one run, a killed stage was ready again after 1.1 s and a gateway after 3.1 s. A stream through both went on while the members were reset and both took their names.
 
@@ -36,9 +36,20 @@ Proofs are for one name, so every session used to hang up and greet again. After
 - **Guests that got their names 0.2 s before a second outage all lapsed,** and 9 steps ran twice. A jury took a roll call and a second write. A process that changes its name now names one in the claim, as the model's holder always has.
 - **A gateway counted as started only once it could serve,** so `baton start` hung if a stage was down too.
 
+## The wait of 30 s
+
+A gateway that paused past its lease in an outage answered 503 until the directory returned, and held three first tokens for 13 s. It waited 30 s, and for its last stream to end, before it became a guest. Safety needs neither, since a guest is a new instance under a name that nobody else can have. The wait only saved state, so each process now asks whether it has any to lose.
+
+- A gateway has none if a holder of every stage proves its lease. Its new instance takes the streams over, as it does when it has lost its name. It first has the time of one renewal, so that it does not pass a directory that is there.
+- A stage does not count the work of a gateway that came after its lease ended. Resumes through a lone gateway that had restarted used to keep it from becoming a guest for 30 s.
+
+With real processes and the same seed, the worst wait in the first scenario was then 0.8 s, and 1.7 s in that of the lone gateway. The price is that an idle fleet which loses both its directory and its juries may start anew, and drop its cached prefixes, after seconds and not after 30.
+
+The first version let any idle gateway become a guest. One that was cut off then forgot that, and took back the clients that it had sent away.
+
 ## What is left
 
 - A process at a new address, or a gateway with no saved view, waits for the directory.
 - A restarted gateway is in nobody's jury. If most restart, every lease lapses, and stages serve again as guests once their work has ended.
 - Until the directory returns, `baton status` shows a guest under its predecessor's name, and other gateways do not know of a guest gateway.
-- Resumes count as such work, which is the known issue `resumes-hold-lapsed-stage`. Letting a stage start anew if it had been idle at any time since its lease lapsed did not cure that in the simulator.
+- A gateway with streams whose stages have lapsed too, as a lone one after a pause, waits until those streams have failed. The directory may return meanwhile, and then they keep their state.
