@@ -43,6 +43,12 @@ A stage now says so at 1.4 s. In a script with slow renewals, 14 stages of strea
 
 The zone's 1,342 ms were not traced. Its worst stream had moved all four stages within 0.3 s, so the time went after that.
 
+## The second question
+
+This too was written before its run.
+
+Does the later warning end the needless moves, and do the refusals end with them? One host cannot say: its renewals are so quick that the old code moves nothing there either. The simulator shows the first half (no move in 120 outages with slow renewals, against 650), but it has no tunnels to fill. Both the slow renewals and the full tunnels came from the fleet's size, so the run takes the same 190 machines, once, with a new seed.
+
 ## A second look at the 1.4 s
 
 "The jury was asked and did not answer" would be a fact in place of that threshold. It was not built: a holder asks a bare majority, so one dead juror leaves a round unanswered while the lease is in no danger. The threshold was tried in 120 simulated outages, with renewals 0 to 600 ms slow, and up to two jurors frozen at the same moment. No stream moved, where the earlier threshold made 650 moves.

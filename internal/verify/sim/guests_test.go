@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // restart starts a dead process's successor. A stage's has the same address.
@@ -252,4 +254,22 @@ func TestAGatewayThatIsCutOffDoesNotBecomeAGuest(t *testing.T) {
 		err := gateway.owner.Admits(gateway.clock())
 		s.expect(err == nil, "measured: with %d gateways, it does not serve after the cut: %v", gateways, err)
 	}
+}
+
+// The stage was down when the gateway last saved its view.
+func TestARestartedGatewayFindsAGuestThatItsViewLacks(t *testing.T) {
+	s := withJuries(t, 1, 3)
+	stage, old := s.processes[0], s.gateway()
+	stage.drain()
+	s.runFor(5 * time.Second)
+	s.directory.outage()
+	s.await("a guest", s.restart(stage).isLeased)
+	old.die(false)
+	gateway := s.restart(old)
+	s.runFor(8 * time.Second)
+	var verdict error
+	if found := len(gateway.owner.Peers()); found < 9 {
+		verdict = fmt.Errorf("it lists %d of 9 stages", found)
+	}
+	known.Fails(t, "restarted-gateway-misses-guest", verdict)
 }
