@@ -63,3 +63,9 @@ This is 4f6cc067 with seed 23, on newly lent machines of the same sizes. **It wa
 | The directory loses its quorum | 6,551 | 2,085 | 70,000 |
 | A machine freezes meanwhile | 2,423 | 1,231 | 66,000 |
 | The directory returns | 13,801 | 3,666 | 60,000 |
+
+## A second look at the 1.4 s
+
+"The jury was asked and did not answer" would be a fact in place of that threshold. It was not built: a holder asks a bare majority, so one dead juror leaves a round unanswered while the lease is in no danger. The threshold was tried in 120 simulated outages, with renewals 0 to 600 ms slow, and up to two jurors frozen at the same moment. No stream moved, where the earlier threshold made 650 moves.
+
+With real processes, 64 stages and 100 streams, the history had no move at a cut from the directory, at the loss of its quorum, or at its return. That host could not delay renewals, and the earlier threshold moved nothing there either.

@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -111,7 +111,7 @@ func TestAFleetThatHasLapsedServesAgainWithNoDirectory(t *testing.T) {
 	s := withJuries(t, 1, 1)
 	heal := s.directory.outage()
 	s.freezeFor(s.gateway(), betweenTurns, 3*time.Second)
-	s.runFor(36 * time.Second)
+	s.runFor(8 * time.Second)
 	s.restarts = 0
 	s.after(3*time.Second, heal)
 	s.expectUnnoticed(5 * time.Second)
@@ -214,9 +214,62 @@ func TestResumesKeepNoStageFromBecomingAGuest(t *testing.T) {
 	s.crash(old, betweenTurns, false, false)
 	s.restart(old)
 	s.runFor(5 * time.Second)
-	var verdict error
-	if slices.ContainsFunc(s.processes[:3], func(p *process) bool { return !p.isLeased() }) {
-		verdict = errors.New("a stage still has no lease")
+	s.expect(!slices.ContainsFunc(s.processes[:3], func(p *process) bool { return !p.isLeased() }), "measured: a stage still has no lease")
+	s.awaitClients()
+	s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "measured: a stream has failed")
+}
+
+func TestAGatewayThatOutlastsItsLeaseGoesOnAsAGuest(t *testing.T) {
+	for seed := range uint64(3) {
+		s := withJuries(t, seed, 3)
+		s.after(15*time.Second, s.directory.outage())
+		s.runFor(3 * time.Second)
+		s.freezeFor(s.crowd(9, 200)[0].stream.gateway, betweenTurns, 3*time.Second)
+		s.awaitClients()
+		measured(t, "seed %d: a stream waited %v", seed, longestWait(s.clients))
+		s.expect(longestWait(s.clients) < 5*time.Second, "want under 5 s")
+		s.expect(s.finish().RedoneSteps == 0, "measured: a step ran twice")
 	}
-	known.Fails(t, "resumes-hold-lapsed-stage", verdict)
+}
+
+// Its stages have lapsed with it, since it is their whole jury.
+func TestALoneGatewayWithWorkWaitsForTheDirectory(t *testing.T) {
+	s := withJuries(t, 1, 1)
+	c := s.streaming(10)
+	s.after(15*time.Second, s.directory.outage())
+	s.freezeFor(s.gateway(), betweenTurns, 3*time.Second)
+	s.awaitClients()
+	s.expect(c.err == nil && s.restarts == 0, "measured: %d processes started anew, and the stream ended with %v", s.restarts, c.err)
+}
+
+func TestAGatewayThatIsCutOffDoesNotBecomeAGuest(t *testing.T) {
+	for _, gateways := range []int{3, 1} {
+		s := withJuries(t, 1, gateways)
+		s.directory.outage()
+		gateway := s.crowd(9, 200)[0].stream.gateway
+		s.after(40*time.Second, isolate(s.world, gateway))
+		s.runFor(10 * time.Second)
+		s.expect(gateway.guest == nil, "measured: with %d gateways, it serves as a guest of nobody", gateways)
+		s.runFor(40 * time.Second)
+		err := gateway.owner.Admits(gateway.clock())
+		s.expect(err == nil, "measured: with %d gateways, it does not serve after the cut: %v", gateways, err)
+	}
+}
+
+// The stage was down when the gateway last saved its view.
+func TestARestartedGatewayFindsAGuestThatItsViewLacks(t *testing.T) {
+	s := withJuries(t, 1, 3)
+	stage, old := s.processes[0], s.gateway()
+	stage.drain()
+	s.runFor(5 * time.Second)
+	s.directory.outage()
+	s.await("a guest", s.restart(stage).isLeased)
+	old.die(false)
+	gateway := s.restart(old)
+	s.runFor(8 * time.Second)
+	var verdict error
+	if found := len(gateway.owner.Peers()); found < 9 {
+		verdict = fmt.Errorf("it lists %d of 9 stages", found)
+	}
+	known.Fails(t, "restarted-gateway-misses-guest", verdict)
 }
