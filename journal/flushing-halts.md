@@ -43,3 +43,7 @@ A binding could always use the inputs of a replaced source before it hands back.
 If a stage with no peer leaves more than 2.5 s before an earlier one, the earlier one stays until the later one has an heir or the streams have failed.
 
 A halt does not wait for a gateway that has been silent for 7 s.
+
+## A rule that went later
+
+A halting stage used to stay until it was flushed even if it had an heir. Once readers [answered a seal only after using its inputs](bugs/paused-slice-runs-on.md), that rule's mutant was no longer caught. Nor was an output wasted without it in 960 more scripted runs, with two or three stages that drained or halted in turn. So it was deleted. The wait for an earlier source's outputs now matters only if that source was killed, and its test kills one.

@@ -11,7 +11,7 @@ import (
 // This file takes generations off a holder whose drain has timed out, whether or not they have an heir.
 //
 // An output is not safe once the next stage has it, since that may be leaving too. So the stages that leave stop in
-// their order, and each is let go once it is flushed: all that it has computed has come out of the last stage.
+// their order. One with no heir is let go once it is flushed: all that it has computed has come out of the last stage.
 
 // haltTogether is how long a halting stage goes on for an earlier one that drains, whose time may be up next.
 // That one could otherwise leave only once this one had an heir.
@@ -60,15 +60,12 @@ func (o *Owner) halt(b *Binding, now clock.Time) {
 
 func (b *Binding) flushed() bool { return b.phase == yielded && b.generation.in.Cursor >= b.final }
 
-// awaitsFlush reports whether a binding that has handed back must stay, though it may have an heir.
-func (b *Binding) awaitsFlush() bool { return b.peer.halting && b.phase == yielded && !b.flushed() }
-
 // flushesEarlier reports whether a binding must go on, for an earlier stage that is leaving or has just left.
 func (b *Binding) flushesEarlier(now clock.Time) bool {
 	g := b.generation
 	for stage := b.stage - 1; stage >= 0 && !g.Current(stage).Lost(); stage-- {
 		switch earlier := g.Current(stage); {
-		case g.in.Cursor < earlier.resume: // its predecessor's outputs
+		case g.in.Cursor < earlier.resume: // what a lost predecessor had delivered
 			return true
 		case earlier.flushed():
 		case !earlier.Serving(), earlier.peer.halting:

@@ -20,9 +20,6 @@ func (o *Owner) repair(g *Generation, now clock.Time) {
 		if slot.current.phase < yielded || len(slot.copies) == 0 {
 			continue
 		}
-		if slot.current.awaitsFlush() {
-			continue
-		}
 		if order, ok := o.sealReaders(g, stage, now); ok {
 			o.activate(g, stage, order, now)
 			switched = true

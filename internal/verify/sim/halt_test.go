@@ -149,6 +149,37 @@ func TestAHaltingStageUsesWhatAnEarlierSourceLeftIt(t *testing.T) {
 	}
 }
 
+// It has no peer, and is the only survivor that has those results.
+func TestAHaltingStageUsesWhatAKilledSourceHadDelivered(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, replicas(2), func(s *setup) { s.stages = 2 })
+	c := s.request(3000, 2)
+	source, reader := s.at(c, 0), s.at(c, 1)
+	reader.engine.slowness = 3
+	s.crash(s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 1 && p != reader }), betweenTurns, false, false)
+	s.runFor(300 * time.Millisecond)
+	s.crash(source, betweenTurns, false, false)
+	s.await("the failover", func() bool { return s.at(c, 0) != source })
+	delivered, used := s.furthest(record.Accepted, reader), s.furthest(record.Stepped, reader)
+	s.expect(used < delivered, "it has used all %d inputs already", delivered)
+	reader.drainWithin(time.Millisecond)
+	s.await("it to leave", func() bool { return reader.dead })
+	used = s.furthest(record.Stepped, reader)
+	s.expect(used >= delivered, "measured: it used %d of %d inputs", used, delivered)
+	s.join(1)
+	s.finish()
+}
+
+// furthest is the end of the positions in a process's events of a kind.
+func (s *script) furthest(kind record.Kind, p *process) (end int) {
+	for _, e := range s.record {
+		if e.Kind == kind && e.by == p {
+			end = max(end, e.From+e.Count)
+		}
+	}
+	return end
+}
+
 // timeOutUnderPrompts ends a replica whose stages have inputs for many seconds.
 func timeOutUnderPrompts(t *testing.T, seed uint64, change ...func(*setup)) (*script, []*process) {
 	t.Helper()

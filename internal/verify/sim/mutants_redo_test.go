@@ -5,10 +5,10 @@ var redoMutants = []policyMutant{
 	{"flush before a halting stage leaves", "TestTimedOutDrainsWithNoPeerWasteNoOutput", []patch{
 		{"gateway/owner/halt.go", " && b.generation.in.Cursor >= b.final", ""},
 	}},
-	{"flush before its heir takes over", "TestAStageUsesWhatItHasTakenBeforeItHandsBack", []patch{
-		{"gateway/owner/halt.go", "return b.peer.halting && ", "return false && "},
+	{"use of a halting stage's outputs before its heir takes over", "TestAStageUsesWhatItHasTakenBeforeItHandsBack", []patch{
+		{"stage/holder/reading.go", "b.settled() < m.At", "b.in.Cursor < m.At"},
 	}},
-	{"flush of a source that has left", "TestAHaltingStageUsesWhatAnEarlierSourceLeftIt", []patch{
+	{"flush of a source that has left", "TestAHaltingStageUsesWhatAKilledSourceHadDelivered", []patch{
 		{"gateway/owner/halt.go", "g.in.Cursor < earlier.resume", "false"},
 	}},
 	{"results, not inputs, decide a search", "TestAResumePrefersAResultToAnInputThatWasNeverRun", []patch{
