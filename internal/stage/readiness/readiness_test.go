@@ -32,7 +32,8 @@ func startGuest(t *testing.T, name string, answer error) (*process.Process, dire
 	var err error
 	p.Node, err = node.New(node.Config{
 		Directory: memory.New(time.Minute), Transport: p.Config.Transport, Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
-		Load: func() int { return 0 }, Answer: func(node.Question) ([]byte, error) { return nil, answer },
+		Load: func() int { return 0 }, MayStartAnew: func(clock.Time) bool { return true },
+		Answer: func(node.Question) ([]byte, error) { return nil, answer },
 	}, idle{})
 	if err != nil {
 		t.Fatal(err)
