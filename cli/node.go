@@ -29,8 +29,8 @@ type commonFlags struct {
 type holderFlags struct {
 	Transport    string        `default:"tcp" enum:"tcp,unix" help:"The data plane: tcp, or unix for Unix sockets within a host and TCP between hosts."`
 	TLS          bool          `help:"Encrypt the data plane, at some CPU for each byte. It needs --key, and must be the same on every node."`
-	Lease        time.Duration `default:"2s" help:"How long a name stays with a holder that has gone silent. Longer rides out longer outages of the directory, and delays a name's next holder, but not failover."`
-	DrainTimeout time.Duration `default:"15m" help:"How long a drain may take. What is left then fails. Shorter speeds up an upgrade, and cuts off the longest generations."`
+	Lease        time.Duration `default:"2s" help:"How long a name stays with a holder that has gone silent. Longer suits a directory with slow elections, and delays a name's next holder, but not failover."`
+	DrainTimeout time.Duration `default:"15m" help:"How long a drain may take. What no peer can take over then fails. Shorter speeds up an upgrade, and cuts off the longest generations."`
 	Audit        string        `type:"path" placeholder:"DIR" help:"Record each step, binding and frame in this folder, for checking the promises. It costs CPU, and disk for every token."`
 
 	tokenFlag

@@ -20,8 +20,8 @@ import (
 // stageFlags are those that `up` passes on to stages.
 type stageFlags struct {
 	Memory    byteSize      `placeholder:"SIZE" help:"The most memory for one stage's state, logs and standby copies; the process takes up to 1.5 times this. The default is 60% of the cgroup's limit, shared among the stages in it, or else 60% of the machine shared among one replica's stages. \"up\" shares that among all its stages."`
-	KeepTurns time.Duration `default:"5m" help:"How long a finished turn's state is kept, so that the conversation's next turn need not compute it again. 0 keeps nothing."`
-	Store     string        `placeholder:"DIR" help:"The folder for standby copies and finished turns; /var/tmp unless given. They go in a file with no name, of at most four times --memory. \"memory\" keeps them in --memory instead, which spares the disk and leaves room for fewer. So does a folder on a tmpfs."`
+	KeepTurns time.Duration `default:"5m" help:"How long a finished request's state is kept as a cached prefix, so that a conversation's next turn need not compute it again. 0 keeps nothing."`
+	Store     string        `placeholder:"DIR" help:"The folder for standby copies and cached prefixes; /var/tmp unless given. They go in a file with no name, of at most four times --memory. \"memory\" keeps them in --memory instead, which spares the disk and leaves room for fewer. So does a folder on a tmpfs."`
 }
 
 func (f *stageFlags) check() error { return within("keep-turns", f.KeepTurns, 0, 365*24*time.Hour) }
