@@ -95,14 +95,18 @@ func (r request) isPast(other request) bool {
 
 var tierRanks = map[string]int{"batch": -1, "priority": 1}
 
-// merge returns the further of two lines of a request, at the highest tier that gave it a token.
-// Otherwise a client could finish any answer as batch work, and pay for all of it as such.
+// merge returns the further of two lines of a request, with the highest tier and the fewest cached tokens of those
+// that gave it a token. Otherwise a client could pay less by finishing an answer as batch work, or by replaying it.
 func merge(further, other request) request {
 	if other.isPast(further) {
 		further, other = other, further
 	}
+	if other.output == 0 {
+		return further
+	}
+	further.cached = min(further.cached, other.cached)
 	who, tier := further.payer.Value(), other.payer.Value().tier
-	if other.output > 0 && tierRanks[tier] > tierRanks[who.tier] {
+	if tierRanks[tier] > tierRanks[who.tier] {
 		further.payer = unique.Make(payer{who.key, tier})
 	}
 	return further

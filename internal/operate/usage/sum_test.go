@@ -3,7 +3,6 @@ package usage
 import (
 	"bytes"
 	"compress/gzip"
-	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -14,7 +13,6 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/openai"
 )
 
@@ -114,13 +112,15 @@ func TestAnyOtherDamageIsNamedAndGivesNoSum(t *testing.T) {
 	}
 }
 
+var ordersOfThree = [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}}
+
 // A client may ask for a lower tier as it resumes before the last token, or sends its ticket again.
 func TestARequestIsBilledAtTheHighestTierThatGaveItAToken(t *testing.T) {
 	lines := []*line{
 		{Tier: "priority"}, {Tier: "standard", OutputTokens: 99}, {Tier: "batch", OutputTokens: 100, Outcome: openai.Completed},
 	}
 	want := []Row{{Day: "1970-01-01", Tier: "standard", Requests: 1, Completed: 1, OutputTokens: 100}}
-	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+	for _, order := range ordersOfThree {
 		var all ledger
 		for _, i := range order {
 			lines[i].Accepted = time.Unix(0, 0)
@@ -133,14 +133,15 @@ func TestARequestIsBilledAtTheHighestTierThatGaveItAToken(t *testing.T) {
 }
 
 // A try from the first cursor, or with the same ticket, has the same id and finds the prompt cached.
-func TestKnownAReplayIsBilledAsCached(t *testing.T) {
-	var all ledger
-	for _, cached := range []uint32{0, 960} {
-		all.add(requestID{}, &line{PromptTokens: 1000, CachedTokens: cached, OutputTokens: 10, Outcome: openai.Completed})
+func TestAReplayIsNotBilledAsCached(t *testing.T) {
+	lines := []*line{{}, {CachedTokens: 64, OutputTokens: 9}, {CachedTokens: 960, OutputTokens: 10, Outcome: openai.Completed}}
+	for _, order := range ordersOfThree {
+		var all ledger
+		for _, i := range order {
+			all.add(requestID{}, lines[i])
+		}
+		if got := all.sum().Rows[0]; got.CachedTokens != 64 || got.OutputTokens != 10 {
+			t.Errorf("in the order %v, got %+v", order, got)
+		}
 	}
-	var verdict error
-	if cached := all.sum().Rows[0].CachedTokens; cached > 0 {
-		verdict = fmt.Errorf("%d tokens are billed as cached", cached)
-	}
-	known.Fails(t, "replay-is-billed-as-cached", verdict)
 }
