@@ -53,30 +53,33 @@ func (s policy) Diverged(b *owner.Binding) {
 	}
 }
 
-// examine starts an exam of a holder and some of its peers, unless it has yet to answer in another.
+// examine starts an exam of a holder, unless it has yet to answer in another.
 func (s *Gateway) examine(subject *listing, now clock.Time) {
 	awaits := func(e *exam) bool { return e.awaited(subject) != nil }
 	due := s.maySit(subject) || subject.conduct.awaitsEntry()
 	if !due || slices.ContainsFunc(s.checks.exams, awaits) {
 		return
 	}
-	e := &exam{stage: subject.Stage, seed: s.config.Random.Uint64(), began: now, sitters: []*sitter{{listing: subject}}}
+	e := &exam{stage: subject.Stage, seed: s.config.Random.Uint64(), began: now, sitters: []*sitter{{listing: subject, awaited: true}}}
 	if subject.conduct.replays {
 		e.specimen = s.checks.specimens[e.stage]
 	}
-	peers := s.fleet.Column(subject.Stage)
+	s.Advise(&subject.peer, e.check(false), now)
+	s.checks.exams = append(s.checks.exams, e)
+}
+
+// askPanel gives some peers the input that one holder has computed. So an input that ends an engine ends only one.
+func (s *Gateway) askPanel(e *exam, now clock.Time) {
+	e.began = now
+	peers := s.fleet.Column(e.stage)
 	start := s.config.Random.IntN(len(peers))
 	for i := 0; i < len(peers) && len(e.sitters) < panelSize; i++ {
 		l := listingOf(peerOf(peers[(start+i)%len(peers)]))
 		if s.maySit(l) && !e.hasMachineOf(l) {
-			e.sitters = append(e.sitters, &sitter{listing: l})
+			e.sitters = append(e.sitters, &sitter{listing: l, awaited: true})
+			s.Advise(&l.peer, e.check(false), now)
 		}
 	}
-	for _, t := range e.sitters {
-		t.awaited = true
-		s.Advise(&t.peer, e.check(false), now)
-	}
-	s.checks.exams = append(s.checks.exams, e)
 }
 
 func (e *exam) check(again bool) *wire.Check {
@@ -118,6 +121,9 @@ func (s *Gateway) takeChecked(l *listing, m *wire.Checked, now clock.Time) {
 	switch {
 	case !m.Again:
 		t.answer, t.pass = m.Answer, m.Pass
+		if t == e.sitters[0] && (t.answer != 0 || e.specimen.Exists()) { // some engine has computed a specimen
+			s.askPanel(e, now)
+		}
 	case differ(m.Answer, t.answer) || m.Changed:
 		s.convict(l, now)
 	default:
