@@ -64,8 +64,20 @@ This is 4f6cc067 with seed 23, on newly lent machines of the same sizes. **It wa
 | A machine freezes meanwhile | 2,423 | 1,231 | 66,000 |
 | The directory returns | 13,801 | 3,666 | 60,000 |
 
+The gateways' hosts withheld 3 to 35% of their machines' CPU, with a median of 14%. On two machines of the first run, that was 1 to 2%. This is the likely cause, but it was not shown.
+
+The run answers half of its question: the moves at the directory's loss fell from 121,814 to about 5,500. It cannot speak for the refusals.
+
 ## A second look at the 1.4 s
 
 "The jury was asked and did not answer" would be a fact in place of that threshold. It was not built: a holder asks a bare majority, so one dead juror leaves a round unanswered while the lease is in no danger. The threshold was tried in 120 simulated outages, with renewals 0 to 600 ms slow, and up to two jurors frozen at the same moment. No stream moved, where the earlier threshold made 650 moves.
 
 With real processes, 64 stages and 100 streams, the history had no move at a cut from the directory, at the loss of its quorum, or at its return. That host could not delay renewals, and the earlier threshold moved nothing there either.
+
+## The third question
+
+This too was written before its run.
+
+Are requests still refused when each gateway has a machine and a tunnel to itself, as the first plan had it? Both runs so far put two behind each tunnel, and in both the refusals came from gateways that were behind. If they go on, the fault is baton's.
+
+One host has no tunnels. Fewer machines would give each gateway the same traffic, but not the slow renewals and the juries of 2,000 stages, and the first run refused only while those were at work. So this takes the first plan's 252 machines, which have no more cores than the 190, once. If they are not to be had, there is no third run.
