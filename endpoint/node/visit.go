@@ -27,6 +27,7 @@ func (n *Node) Visit(name string, meta []byte, invitation jury.Invitation) (gues
 		if n.leaving || n.announced != nil {
 			return
 		}
+		n.court.Invited(invitation, now)
 		if n.court.MayVisit(n.config.Load(), now) {
 			n.beginVisit(name, meta, invitation, now)
 		}

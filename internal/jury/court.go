@@ -33,6 +33,8 @@ type Court struct {
 	nominees map[uint64]*contact // of the instance's claims
 	askAt    clock.Time          // when to see whether the renewal is late
 	rollCall rollCall
+	// askingUntil is the time by which a holder that has not paused asks its jury again.
+	askingUntil clock.Time
 
 	juror  juror
 	docket docket
@@ -57,7 +59,7 @@ func (c *Court) Start(links *link.Table) {
 // Hold gives the court the tenure of the instance's present name.
 func (c *Court) Hold(tenure *Tenure) {
 	c.keepNominees()
-	c.tenure, c.askAt, c.rollCall = tenure, 0, rollCall{}
+	c.tenure, c.askAt, c.askingUntil, c.rollCall = tenure, 0, 0, rollCall{}
 }
 
 // Tick does what has come due. Call it after every event, and at Deadline.

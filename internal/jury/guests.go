@@ -29,12 +29,15 @@ type Invitation struct {
 	// Incarnation and Lease are the fleet's.
 	Incarnation uint64
 	Lease       time.Duration
+	// Exited has the jurors whose exits the gateway has proof of.
+	Exited []uint64
 }
 
 type guests struct {
-	tenure      *Tenure  // of the process's latest visit
-	lastInvited string   // an address
-	recalled    []string // names that no watch has reported yet
+	tenure      *Tenure    // of the process's latest visit
+	juryDueBy   clock.Time // see Invited
+	lastInvited string     // an address
+	recalled    []string   // names that no watch has reported yet
 }
 
 // Guest returns the process's tenure if its present name is made up, and otherwise nil.
@@ -73,7 +76,28 @@ func (c *Court) RenewGuest(now clock.Time) time.Duration {
 
 // MayVisit reports whether the process may become a guest, as a new instance if it has had a name.
 // One that has work waits, since the directory may yet renew its lease.
-func (c *Court) MayVisit(work int, now clock.Time) bool { return work == 0 && !c.links.Leased(now) }
+func (c *Court) MayVisit(work int, now clock.Time) bool {
+	return work == 0 && !c.links.Leased(now) && !c.awaitsJury(now)
+}
+
+// Invited takes the news that a gateway reaches this stage. Its jurors get one lease more, since links come back one by one.
+func (c *Court) Invited(i Invitation, now clock.Time) {
+	switch {
+	case c.tenure == nil:
+	case slices.ContainsFunc(c.tenure.juries(), i.dissolves):
+		c.guests.juryDueBy = 0
+	case c.guests.juryDueBy < c.tenure.Until()+c.tenure.length: // it is the first since the lapse
+		c.guests.juryDueBy = now + c.tenure.length
+	}
+}
+
+// dissolves reports whether so many jurors have exited that the rest are no majority.
+func (i Invitation) dissolves(jury Jury) bool {
+	left := slices.DeleteFunc(slices.Clone(jury.Jurors), func(id uint64) bool { return slices.Contains(i.Exited, id) })
+	return len(left) < majority(jury.Jurors)
+}
+
+func (c *Court) awaitsJury(now clock.Time) bool { return now < min(c.askingUntil, c.guests.juryDueBy) }
 
 // Stranded reports whether a gateway should become a guest. Nobody invites it.
 func (c *Court) Stranded(now clock.Time) bool {
@@ -88,9 +112,10 @@ func (c *Court) Invitations(vacancies func() []link.Peer, now clock.Time) (all [
 	self, lost := link.Peer{Identity: c.links.Identity(), Instance: c.links.Instance(), Address: c.config.Address}, vacancies()
 	slices.SortFunc(lost, func(a, b link.Peer) int { return strings.Compare(a.Address, b.Address) })
 	first := max(0, slices.IndexFunc(lost, func(p link.Peer) bool { return p.Address > c.guests.lastInvited }))
+	exited := slices.Sorted(maps.Keys(c.juror.exited))
 	for i := range min(len(lost), maxInvitations) {
 		next := lost[(first+i)%len(lost)]
-		all, c.guests.lastInvited = append(all, Invitation{self, next, self.Epoch.Incarnation, c.tenure.length}), next.Address
+		all, c.guests.lastInvited = append(all, Invitation{self, next, self.Epoch.Incarnation, c.tenure.length, exited}), next.Address
 	}
 	return all
 }

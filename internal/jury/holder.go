@@ -42,15 +42,22 @@ func (c *Court) DirectoryIsLate(now clock.Time) bool {
 	return c.tenure != nil && now >= c.tenure.lateAt()
 }
 
+// mayAsk reports whether the lease runs, or the holder has been asking ever since it ran. Then it was the jury that
+// was away, perhaps from the whole fleet. A holder that has paused would only keep the name from a successor.
+func (c *Court) mayAsk(now clock.Time) bool {
+	return now < max(c.tenure.Until(), c.askingUntil)
+}
+
 func (c *Court) askIfLate(now clock.Time) {
 	if !c.DirectoryIsLate(now) {
 		c.askAt = c.tenure.lateAt()
 		return
 	}
 	c.askAt = now + c.askEvery()
-	if lapsed := now >= c.tenure.Until(); lapsed { // a voucher would only keep the name from a successor
+	if !c.mayAsk(now) {
 		return
 	}
+	c.askingUntil = now + 2*c.askEvery()
 	c.findContacts()
 	juries := c.tenure.juries()
 	var due []*contact
@@ -127,7 +134,7 @@ func (c *Court) takeVoucher(id uint64, a ask, now clock.Time) {
 	if a.key == 0 {
 		c.rollCall.quiet = 0
 		c.endRollCallIfAnswered(now)
-	} else if c.tenure.takeVoucher(id, a.key, a.at, now) {
+	} else if c.mayAsk(now) && c.tenure.takeVoucher(id, a.key, a.at, now) {
 		c.links.Renew(c.tenure.Until(), now)
 	}
 }
@@ -162,7 +169,7 @@ func (c *Court) Met(s *link.Session, now clock.Time) {
 	if c.rollCall.awaits(c.contacts[s.Juror().ID]) {
 		c.send(s, ask{at: now})
 	}
-	if !c.DirectoryIsLate(now) || now >= c.tenure.Until() {
+	if !c.DirectoryIsLate(now) || !c.mayAsk(now) {
 		return
 	}
 	for _, jury := range c.tenure.juries() {

@@ -5,8 +5,8 @@
 // The rules, which internal/verify/jurymodel checks under the same numbers:
 //
 //  1. Each heartbeat has a key and names a jury. A juror is a process, and needs no lease.
-//  2. Vouchers from most of the jury extend a running lease by one lease from the asking, for up to [RideOut]
-//     after the last renewal. A holder whose lease has lapsed keeps its state, and waits for the directory.
+//  2. Vouchers from most of the jury extend a lease by one lease from the asking, for up to [RideOut] after
+//     the last renewal. A holder whose lease has lapsed keeps its state, and goes on asking unless it has paused.
 //  3. The reaper marks a silent holder's name. A juror whose vouchers for that key have run out acknowledges
 //     the mark, and never vouches for the key again. The name is free once no majority is left.
 //  4. A holder whose lease runs takes a new key to change its jury, or to clear a mark. Until it knows the

@@ -173,7 +173,7 @@ func (t *Tenure) takeVoucher(juror, key uint64, askedAt, now clock.Time) bool {
 		}
 		end = min(end, p.extendsTo(t.length))
 	}
-	if now >= t.end || end <= t.end {
+	if t.ended || end <= max(t.end, now) {
 		return false
 	}
 	t.end = end

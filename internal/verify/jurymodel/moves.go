@@ -115,7 +115,7 @@ func (t *stepper) vouchers() {
 			if s.holder.ask = gives; t.has(voucherForItsAsk) {
 				s.holder.votes = [2]set{}
 			}
-			return h.lease > 0 || !t.has(extendWhileRunning)
+			return h.mayAsk() || !t.has(noAskAfterPause)
 		})
 	}
 	for token := h.token; token <= h.sent && h.ask > 0; token++ {
@@ -157,7 +157,7 @@ func (c *config) extend(s *state) bool {
 	if h.sent > h.token {
 		enough = (before || !c.has(bothOld)) && (after || !c.has(bothNew))
 	}
-	if !enough || h.lease == 0 && c.has(extendWhileRunning) {
+	if !enough {
 		return false
 	}
 	gives := h.ask
@@ -281,7 +281,7 @@ func (t *stepper) forgetting() {
 	}
 	t.try("the quiet time ends", nobody, nobody, func(s *state) bool {
 		s.directory.quiet = false
-		s.history.missed = past.missed || h.lease > 0 && !s.listsHolder() && !d.knows && t.has(quietTime)
+		s.history.missed = past.missed || h.mayAsk() && !s.listsHolder() && !d.knows && t.has(quietTime)
 		return d.quiet && d.wait == 0
 	})
 	t.try("the holder reads the era, and sends a claim", nobody, h.sent, func(s *state) bool {
@@ -369,5 +369,5 @@ func (t *stepper) finding() {
 	}
 	open("the directory opens, since it has been found", awaited == 0 || awaited != roll && !t.has(allReport))
 	open("the directory opens after the ride-out time", t.ride > 0 && d.closure == 0)
-	open("an operator opens the directory, since the holder has stopped", h.lease == 0 && h.renewal == 0)
+	open("an operator opens the directory, since the holder has stopped", !h.mayAsk() && h.renewal == 0)
 }

@@ -14,7 +14,7 @@ const (
 	voucherFromAsking
 	voucherForItsAsk
 	voucherMargin
-	extendWhileRunning
+	noAskAfterPause
 	withinRide
 	rideMargin
 	markAfterLease
@@ -92,7 +92,7 @@ var removals = []struct {
 	{voucherFromAsking, "2: vouchers count from their arrival", steady, noOldEpoch},
 	{voucherForItsAsk, "2: a voucher counts for a later ask", steady, noOldEpoch},
 	{voucherMargin, "2: vouchers allow for no drift", steady, noOldEpoch},
-	{extendWhileRunning, "2: vouchers revive a lapsed lease", steady, pauseIsFenced},
+	{noAskAfterPause, "2: vouchers revive a lease that lapsed in a pause", steady, pauseIsFenced},
 	{withinRide, "2: vouchers count after the ride-out time", riding, noOldEpoch},
 	{rideMargin, "2: the ride-out time allows for no drift", riding, noOldEpoch},
 	{lapsedHolderWaits, "2: a holder that has lost its jury starts anew", steady, outageKeepsState},

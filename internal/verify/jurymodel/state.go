@@ -42,6 +42,9 @@ type holder struct {
 	votes [2]set // the vouchers on their way, for token and for token+1
 }
 
+// mayAsk holds until the holder has let its lease and its last ask run out.
+func (h *holder) mayAsk() bool { return h.lease > 0 || h.ask > 0 }
+
 type juror struct {
 	voucher   [maxTokens]uint8
 	refuses   set // tokens
@@ -84,8 +87,8 @@ type history struct {
 	newcomerLease uint8
 	written       uint8 // the holder's last token that any directory has had
 	forgettings   uint8
-	doomed        bool // the holder was marked and had no lease, with no replacement on its way
-	missed        bool // a quiet time ended while a directory that knew of no loss lacked a holder whose lease was running, which is not back yet
+	doomed        bool // the holder was marked and had no lease, with no ask or replacement on its way
+	missed        bool // a quiet time ended while a directory that knew of no loss lacked a holder that could still ask its jury, which is not back yet
 	told          set  // the jurors that have seen the successor since
 	grace         uint8
 }
@@ -144,13 +147,14 @@ func (c *config) settle(s *state) {
 	if h.ask == 0 && c.has(voucherFromAsking) {
 		h.votes = [2]set{}
 	}
-	if s.history.missed && s.listsHolder() && !s.outdated() && s.history.newcomerLease == 0 {
+	mayUseOldEpoch := h.mayAsk() && h.epoch < s.history.newcomerEpoch
+	if s.history.missed && s.listsHolder() && !mayUseOldEpoch && s.history.newcomerLease == 0 {
 		s.history.missed = false // the promise holds again
 	}
 	if c.forgettings > 0 {
 		return
 	}
-	if d.marked && d.token == h.token && h.sent == h.token && h.lease == 0 && !h.renewed {
+	if d.marked && d.token == h.token && h.sent == h.token && !h.mayAsk() && !h.renewed {
 		s.history.doomed = true
 	}
 	if h.token > 0 && c.has(newKey) {

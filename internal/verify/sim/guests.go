@@ -68,6 +68,7 @@ func (p *process) invite(invitation jury.Invitation) {
 // visit reports whether the process is a guest.
 func (p *process) visit(invitation jury.Invitation, now clock.Time) bool {
 	work := p.machine.(interface{ Live() int }).Live()
+	p.court.Invited(invitation, now)
 	if p.draining || !p.court.MayVisit(work, now) {
 		return !p.draining && p.court.Guest() != nil
 	}

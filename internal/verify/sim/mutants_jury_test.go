@@ -41,8 +41,14 @@ var juryMutants = []policyMutant{
 	{"vouchers count from the asking", "TestNoNameIsFreedWhileAVoucherRuns", []patch{
 		{"jury/tenure.go", "max(p.vouched[seat], askedAt)", "now"},
 	}},
-	{"vouchers extend only a running lease", "TestAPausePastTheLeaseIsFencedWithNoDirectory", []patch{
-		{"jury/tenure.go", "now >= t.end || end <= t.end", "t.ended || end <= t.end"},
+	{"no voucher counts after a pause", "TestAPausePastTheLeaseIsFencedWithNoDirectory", []patch{
+		{"jury/holder.go", "c.mayAsk(now) && c.tenure.takeVoucher", "c.tenure.takeVoucher"},
+	}},
+	{"asking on through a lapse", "TestAStallOfAllGatewaysWithNoDirectoryRedoesNoStep", []patch{
+		{"jury/holder.go", "c.askingUntil = now + 2*c.askEvery()", ""},
+	}},
+	{"a jury gets time after an invitation", "TestAStallOfAllGatewaysWithNoDirectoryRedoesNoStep", []patch{
+		{"jury/guests.go", " && !c.awaitsJury(now)", ""},
 	}},
 	{"the ride-out time", "TestAJuryExtendsALeaseForSixHoursAndNoLonger", []patch{
 		{"jury/tenure.go", "clock.Shorten(RideOut)", "RideOut"},
