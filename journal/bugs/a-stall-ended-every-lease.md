@@ -1,0 +1,21 @@
+# A stall with no directory ended every lease
+
+An outside record cut all gateways off for 3 s while the directory was away. Healthy stages ran 28 steps twice.
+
+The gateways are the juries, so every stage's lease lapsed, and vouchers extended only a running lease. When the links came back, no stage could deliver its last results. The first to fall idle began anew as guests, which dropped the results that they kept for resumes. The others then had peers, and lost their work to them.
+
+A holder that has been asking ever since its lease ran now goes on asking, and most of its jury can renew it. One that has paused is fenced as before. No name gets two holders by this, since a name is freed only when no majority is left to vouch. The model agrees. Its one exception, members that all start empty beside a cut-off holder, now covers a holder that is still asking.
+
+The script has 30 stalls of 3 to 9 s, after which links come back one by one.
+
+| Rule | Stalls in which steps ran again |
+| --- | --: |
+| Before | 27 |
+| A holder goes on asking | 2 |
+| An invited stage also gives its jury one lease to answer | 0 |
+
+That wait is skipped if the gateway has proof that too many jurors have exited. It would add 2 s to the restart of a lone gateway.
+
+## What failed
+
+If the jurors are dead, stages must still begin anew, and their undelivered steps run again. Keeping their state for the next instance's resumes spared every step in 15 of 18 restarts of a lone gateway. But it failed three other scripts, two of them because a stage held state after its last client had left, so it was left out.
