@@ -232,12 +232,31 @@ func TestAGatewayThatOutlastsItsLeaseGoesOnAsAGuest(t *testing.T) {
 	}
 }
 
-// Its stages have lapsed with it, since it is their whole jury.
+// Its stages lapse with it, since it is their whole jury. They are still asking when it wakes.
+func TestALoneGatewayThatPausesGoesOnWithItsStreams(t *testing.T) {
+	for seed := range uint64(5) {
+		s := withJuries(t, seed, 1)
+		s.directory.outage()
+		s.runFor(3 * time.Second)
+		s.freezeFor(s.crowd(9, 200)[0].stream.gateway, betweenTurns, 3*time.Second)
+		s.awaitClients()
+		measured(t, "seed %d: a stream waited %v", seed, longestWait(s.clients))
+		s.expect(longestWait(s.clients) < 5*time.Second, "want under 5 s")
+		s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "measured: a stream has failed")
+		s.expect(!slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == record.Lost }), "measured: a stream lost its state")
+		s.expect(s.restarts == 1, "measured: %d processes started anew", s.restarts)
+		s.expect(s.finish().RedoneSteps == 0, "measured: a step ran twice")
+	}
+}
+
+// Its stages have paused with it, so only the directory can renew them.
 func TestALoneGatewayWithWorkWaitsForTheDirectory(t *testing.T) {
 	s := withJuries(t, 1, 1)
 	c := s.streaming(10)
 	s.after(15*time.Second, s.directory.outage())
-	s.freezeFor(s.gateway(), betweenTurns, 3*time.Second)
+	for _, p := range s.processes {
+		s.freezeFor(p, betweenTurns, 3*time.Second)
+	}
 	s.awaitClients()
 	s.expect(c.err == nil && s.restarts == 0, "measured: %d processes started anew, and the stream ended with %v", s.restarts, c.err)
 }
