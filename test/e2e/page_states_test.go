@@ -6,7 +6,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/operate/operator"
 	"fernhollow.example/baton/internal/roster"
 )
@@ -175,6 +177,12 @@ func TestLivePageOutlastsTheDirectory(t *testing.T) {
 		page.awaitIncident("The directory ran without directory/2")
 		wakeSecond := r.freeze("directory/1")
 		page.awaitVerdict("Degraded: the directory does not answer gateway/0, which has served without it for .* and may for 5h5")
+
+		// A gateway becomes no guest while a stream has state on a stage with no lease.
+		direct := newClient(t, r.cluster.URLs()[:1], expectations{})
+		stream := open(t, direct, "stay", endless)
+		wakeStage := r.freeze(stageName(0, 3), stageName(1, 3))
+		time.Sleep(directory.DefaultLease)
 		wakeJuror := r.freeze("gateway/1") // so that the leases lapse
 		page.awaitVerdict(`Down: the directory does not answer gateway/0[^:]*$`)
 		page.awaitVerdict(`Down: [^;]*; directory/1 and directory/2 are unreachable`)
@@ -183,6 +191,11 @@ func TestLivePageOutlastsTheDirectory(t *testing.T) {
 		page.await(`$$(".cell").length === 8 && /Stages serving\s+unknown/.test($("#figures").innerText)`)
 		page.await(`$$(".cell").every((cell) => cell.innerText.startsWith("? live"))`)
 		page.awaitIncident("gateway/0 could not reach the directory")
+
+		stream.Close()
+		wakeStage()
+		page.awaitVerdict(`Degraded: the directory does not answer gateway/0/guest-[^;]*; directory/1 and directory/2 are unreachable`)
+		completes(t, open(t, direct, "by guests", 3), "by guests", 3)
 		wakeFirst()
 		wakeSecond()
 		wakeJuror()

@@ -136,6 +136,9 @@ func (s *state) addMissing(missing []chronicle.Tenant) {
 func (s *state) addConditions(conditions map[string]*condition) {
 	for i := range s.Cluster.Gateways {
 		row := &s.Cluster.Gateways[i]
+		if s.Stale && row.Name == jury.RealName(s.Gateway) { // as a guest, this gateway has no other row
+			continue
+		}
 		if c, asked := conditions[row.Name]; asked && c == nil && row.State == status.Serving {
 			row.State, row.Reason = status.Unreachable, "no answer to "+s.Gateway
 		}
