@@ -19,7 +19,9 @@ func newCells(t *testing.T) (*cluster, []*baton.Gateway, baton.Request) {
 	c := newClusterOf(t, m, 6)
 	var gateways []*baton.Gateway
 	for range 3 {
-		gateways = append(gateways, c.startGateway(baton.InCellsOf(2, baton.GatewayConfig{Permit: 2 * time.Second})))
+		gateway := c.startGateway(baton.InCellsOf(2, baton.GatewayConfig{Permit: 2 * time.Second}))
+		baton.AwaitEveryBid(gateway)
+		gateways = append(gateways, gateway)
 	}
 	eventually(t, 5*time.Second, "three cells serve", func() bool {
 		return !slices.ContainsFunc(gateways, func(g *baton.Gateway) bool { return g.Stats().Cells != 3 || g.Ready() != nil })

@@ -26,6 +26,11 @@ func InCellsOf(replicas int, config GatewayConfig) GatewayConfig {
 	return config
 }
 
+// AwaitEveryBid keeps a busy machine from deciding which cell runs a request.
+func AwaitEveryBid(g *Gateway) {
+	g.process.Node.Inspect(func(clock.Time) { g.owner.Relay.BidTime = time.Minute })
+}
+
 // PointCursorAt forges a cursor for one request that names the generation of another.
 func PointCursorAt(g *Gateway, request, other Request) string {
 	place, _, _ := g.startingCursor(&request)

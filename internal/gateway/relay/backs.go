@@ -12,8 +12,7 @@ import (
 // This file keeps a front's links to other gateways, and finds out which of those have stopped answering.
 
 const (
-	// bidTime is how long a new request waits for bids. A gateway that has lately taken longer is not waited for.
-	bidTime = 50 * time.Millisecond
+	defaultBidTime = 50 * time.Millisecond
 	// heartbeatAfter is how long a back that has streams may be quiet before it is asked for a sign of life.
 	heartbeatAfter = 100 * time.Millisecond
 	// answerTime is how long a back may owe an answer, beyond its link's delays. It outlasts one lost packet.
@@ -91,7 +90,7 @@ func (r *Relay) awaitsAnswer() bool {
 	return slices.ContainsFunc(r.backs, func(b *back) bool { return len(b.owed) > 0 && !b.silent })
 }
 
-func (b *back) isPrompt(now clock.Time) bool {
+func (b *back) isPrompt(bidTime time.Duration, now clock.Time) bool {
 	return b.delay <= bidTime && (len(b.owed) == 0 || now-b.owed[0] <= bidTime)
 }
 

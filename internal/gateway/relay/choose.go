@@ -58,11 +58,11 @@ func (s *Stream) askAround(now clock.Time) {
 		return
 	}
 	question := &ask{s.request.Names.Request, r.cell.Hints(&s.request)}
-	s.own, s.waitUntil = r.cell.Bid(question.request, question.hints, now), now+bidTime
+	s.own, s.waitUntil = r.cell.Bid(question.request, question.hints, now), now+r.BidTime
 	for _, gateways := range r.cell.Contacts() {
 		switch b := r.pick(gateways, s.tried); {
 		case b == nil:
-		case b.isPrompt(now):
+		case b.isPrompt(r.BidTime, now):
 			s.askOne(b, question, now)
 		case len(b.owed) == 0: // to see whether it has caught up
 			r.ask(b, 0, &ask{}, now)

@@ -49,6 +49,9 @@ type Counts struct {
 
 // Relay is one gateway's front and back. It is not safe for concurrent use.
 type Relay struct {
+	// BidTime is how long a new request waits for bids. A gateway that has lately taken longer is not waited for.
+	BidTime time.Duration
+
 	cell   Cell
 	links  *link.Table
 	coder  coder
@@ -68,7 +71,7 @@ type Relay struct {
 
 // New returns a relay, which does nothing until Start.
 func New(cell Cell) *Relay {
-	return &Relay{cell: cell, streams: map[uint64]*Stream{}, asks: budget.New(askBurst, askEvery)}
+	return &Relay{BidTime: defaultBidTime, cell: cell, streams: map[uint64]*Stream{}, asks: budget.New(askBurst, askEvery)}
 }
 
 // Start gives the relay the links of a new instance.
