@@ -134,7 +134,9 @@ var start = strings.TrimSuffix(script(0), script(2))
 
 func TestCutAtEveryByte(t *testing.T) {
 	for n := range len(script(0)) - 1 {
-		wantWhole(t, generate(t.Context(), t, newClient(t, cutAfter(script(0)[:n]), healthy)), 1)
+		t.Run(fmt.Sprint(n), func(t *testing.T) { // or hundreds of clients would go on asking for pulses
+			wantWhole(t, generate(t.Context(), t, newClient(t, cutAfter(script(0)[:n]), healthy)), 1)
+		})
 	}
 }
 
