@@ -14,7 +14,7 @@ build: ## Build bin/baton
 # This test leaves members a fifth of their time, which the race detector would use up by itself.
 STARVED = TestAFloodHoldsUpNoRenewal
 # These judge leases and waits by the wall clock, so each has the cores to itself.
-TIMED = ./directory/etcd ./directory/etcd/member ./test/e2e
+TIMED = . ./openai ./proxy ./directory/etcd ./directory/etcd/member ./test/e2e
 
 .PHONY: test
 test: test-real test-sim ## Run the Go tests
