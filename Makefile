@@ -42,7 +42,7 @@ mutants: ## Remove each safeguard and each policy in turn, and fail unless the s
 	go test ./internal/verify/sim -count=1 -timeout 1h -v -run '^TestMutants$(MUTANTS_$(OF))' -args -mutants
 
 .PHONY: jury-model
-jury-model: ## Explore every state of the jury's model; takes 15 minutes and 12 GiB
+jury-model: ## Explore every state of the jury's model; takes 20 minutes and about 16 GiB
 	for size in 'abc,bcd -restarts abcd' 'abc,bcd -ride 4 -restarts a' 'abc -ride 6 -restarts abc' abc,abc,bcd 'a,ab,- -ride 4 -restarts ab' \
 		-,abcd,a 'a,b,c -forgettings 2' 'a,d -forgettings 1 -ride 4 -restarts a' 'ab,d -forgettings 2' 'abc,bcd -forgettings 1'; do \
 		go run ./internal/verify/jurymodel -juries $$size || exit; done

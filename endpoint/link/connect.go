@@ -237,9 +237,7 @@ func (s *Session) takeAnswer(frame []byte, now clock.Time) {
 }
 
 func (s *Session) establish(g *greeting, now clock.Time) {
-	if g.from.Identity != s.peer.Identity {
-		s.provenUntil = 0 // a proof is for one name
-	}
+	s.noteName(g.from)
 	s.table.hangUp(&s.rival)
 	s.peer, s.up, s.everUp, s.connAt, s.heardAt = g.from, true, true, now, now
 	s.juror, s.nonce, s.nonceAt, s.askStands = g.juror, g.sentAt, now, false

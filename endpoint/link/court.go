@@ -12,6 +12,8 @@ type Court interface {
 	// Met reports that a session with a juror has got a connection, and Parted that it has lost one.
 	Met(s *Session, now clock.Time)
 	Parted(s *Session, goodbye bool)
+	// Renamed reports that a peer has greeted under another name than the one it was known by.
+	Renamed(was, is Peer)
 	DirectoryIsLate(now clock.Time) bool
 }
 

@@ -23,5 +23,16 @@ func (s *Session) takeNewName(frame []byte, now clock.Time) {
 		s.disconnect(now)
 		return
 	}
+	s.noteName(g.from)
 	s.peer, s.provenUntil = g.from, 0
+}
+
+func (s *Session) noteName(peer Peer) {
+	if peer.Identity == s.peer.Identity {
+		return
+	}
+	s.provenUntil = 0 // a proof is for one name
+	if s.table.court != nil {
+		s.table.court.Renamed(s.peer, peer)
+	}
 }

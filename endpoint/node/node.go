@@ -212,6 +212,7 @@ func (n *Node) flush(now clock.Time) {
 	}
 	n.links.Tick(now)
 	n.court.Tick(now)
+	n.joinGuest(now)
 	n.machine.Tick(now)
 	n.links.Flush(now)
 	n.wakeBy(min(n.links.Deadline(), n.court.Deadline(), n.machine.Deadline(), n.resumeAt))

@@ -19,15 +19,14 @@ const TopicInvitation = "invitation"
 
 var errNoGuest = errors.New("this process has a lease or work, or is leaving")
 
-// Visit has a node that has neither a lease nor work serve as a guest for a name, and returns the guest's record.
-// The claim that is under way ends that. A node whose lease has lapsed starts anew, and so makes one.
+// Visit has a node with no lease serve as a guest for a name, unless that costs work, and returns the guest's record.
+// The claim that is under way ends that. A node whose lease has lapsed gives it up, and so makes one.
 func (n *Node) Visit(name string, meta []byte, invitation jury.Invitation) (guest directory.Record, err error) {
 	err = errNoGuest
 	n.Do(func(now clock.Time) {
-		if n.leaving || n.announced != nil {
+		if !n.stays() {
 			return
 		}
-		n.court.Invited(invitation, now)
 		if n.court.MayVisit(n.config.MayStartAnew, now) {
 			n.beginVisit(name, meta, invitation, now)
 		}
@@ -38,11 +37,19 @@ func (n *Node) Visit(name string, meta []byte, invitation jury.Invitation) (gues
 	return guest, err
 }
 
+func (n *Node) joinGuest(now clock.Time) {
+	if invitation, joins := n.court.JoinsGuest(now); joins && n.stays() {
+		n.beginVisit(n.name, n.meta(), invitation, now)
+	}
+}
+
+func (n *Node) stays() bool { return !n.leaving && n.announced == nil }
+
 func (n *Node) beginVisit(name string, meta []byte, invitation jury.Invitation, now clock.Time) {
 	if n.lease != nil {
 		go n.regain(n.lease)
 	}
-	if n.lease = nil; n.links.Identity().Name != "" {
+	if n.lease = nil; n.links.Identity().Name != "" && !n.court.KeepsInstance(now) {
 		n.stopInstance(now)
 		n.startInstance()
 	}

@@ -66,6 +66,7 @@ func (c *Court) Hold(tenure *Tenure) {
 
 // Tick does what has come due. Call it after every event, and at Deadline.
 func (c *Court) Tick(now clock.Time) {
+	c.welcomeRenamed(now)
 	if c.tenure != nil && now >= c.askAt {
 		c.askIfLate(now)
 	}

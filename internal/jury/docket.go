@@ -38,7 +38,8 @@ type docket struct {
 
 type entry struct {
 	directory.Record
-	shown bool // to the gateway
+	shown  bool          // to the gateway
+	gaveUp link.Identity // a guest's last name, which the directory may still list
 
 	absentAt   clock.Time      // or 0
 	mark       *directory.Mark // nil unless it is marked
@@ -147,7 +148,7 @@ func (d *docket) retire(change directory.Change, now clock.Time) {
 
 func (c *Court) noteListed(record directory.Record) {
 	for _, e := range c.docket.absent {
-		if e.Instance == record.Instance && e.unlisted() && c.docket.has(e) { // it has another name now
+		if e.Instance == record.Instance && e.unlisted() && c.docket.has(e) && e.gaveUp != link.PeerOf(record).Identity { // it has another name now
 			c.docket.show(e, false)
 		}
 	}

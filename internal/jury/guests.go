@@ -27,15 +27,13 @@ type Invitation struct {
 	// Incarnation and Lease are the fleet's.
 	Incarnation uint64
 	Lease       time.Duration
-	// Exited has the jurors whose exits the gateway has proof of.
-	Exited []uint64
 }
 
 type guests struct {
-	tenure      *Tenure    // of the process's latest visit
-	juryDueBy   clock.Time // see Invited
-	lastInvited string     // an address
-	recalled    []string   // names that no watch has reported yet
+	tenure      *Tenure  // of the process's latest visit
+	renamed     []*entry // for the next Tick to welcome
+	lastInvited string   // an address
+	recalled    []string // names that no watch has reported yet
 }
 
 // Guest returns the process's tenure if its present name is made up, and otherwise nil.
@@ -72,30 +70,34 @@ func (c *Court) RenewGuest(now clock.Time) time.Duration {
 	return t.length / asksPerLease
 }
 
-// MayVisit reports whether the process may become a guest, as a new instance if it has had a name.
-// One that would lose work by that waits, since the directory may yet renew its lease.
+// MayVisit reports whether the process may become a guest. If it has had a name, it must start anew unless it
+// [Court.KeepsInstance]. One that would lose work by that waits, since the directory may yet renew its lease.
 func (c *Court) MayVisit(mayStartAnew func(clock.Time) bool, now clock.Time) bool {
-	return !c.links.Leased(now) && mayStartAnew(now) && !c.awaitsJury(now)
+	return c.KeepsInstance(now) || !c.links.Leased(now) && mayStartAnew(now)
 }
 
-// Invited takes the news that a gateway reaches this stage. Its jurors get one lease more, since links come back one by one.
-func (c *Court) Invited(i Invitation, now clock.Time) {
-	switch {
-	case c.tenure == nil:
-	case slices.ContainsFunc(c.tenure.juries(), i.dissolves):
-		c.guests.juryDueBy = 0
-	case c.guests.juryDueBy < c.tenure.Until()+c.tenure.length: // it is the first since the lapse
-		c.guests.juryDueBy = now + c.tenure.length
+// KeepsInstance reports whether a stage has lost its lease only because its jury is away. As a guest it then goes
+// on with its links and state, whose steps permits guard. It has not paused, so there is nothing to fence.
+func (c *Court) KeepsInstance(now clock.Time) bool {
+	isStage := c.config.Juror.ID == 0
+	return isStage && !c.links.Leased(now) && c.tenure != c.Guest() && now < c.askingUntil
+}
+
+// JoinsGuest returns the invitation that such a stage takes from its link with a gateway that is a guest.
+// Real ones come in turn, and the first stages to get one would be given the others' work.
+func (c *Court) JoinsGuest(now clock.Time) (i Invitation, joins bool) {
+	if !c.KeepsInstance(now) {
+		return i, false
 	}
+	c.links.Each(func(s *link.Session) {
+		if host := s.Peer(); s.Juror().ID != 0 && isMadeUp(host.Identity) && s.Proven(now) {
+			i, joins = Invitation{From: host, Incarnation: host.Epoch.Incarnation, Lease: c.tenure.length}, true
+		}
+	})
+	return i, joins
 }
 
-// dissolves reports whether so many jurors have exited that the rest are no majority.
-func (i Invitation) dissolves(jury Jury) bool {
-	left := slices.DeleteFunc(slices.Clone(jury.Jurors), func(id uint64) bool { return slices.Contains(i.Exited, id) })
-	return len(left) < majority(jury.Jurors)
-}
-
-func (c *Court) awaitsJury(now clock.Time) bool { return now < min(c.askingUntil, c.guests.juryDueBy) }
+func isMadeUp(name link.Identity) bool { return name.Epoch.Number == 0 }
 
 // Stranded reports whether a gateway should become a guest. Nobody invites it.
 // One that has just woken from a pause first has time to send a renewal.
@@ -111,27 +113,48 @@ func (c *Court) Invitations(vacancies func() []link.Peer, now clock.Time) (all [
 	self, lost := link.Peer{Identity: c.links.Identity(), Instance: c.links.Instance(), Address: c.config.Address}, vacancies()
 	slices.SortFunc(lost, func(a, b link.Peer) int { return strings.Compare(a.Address, b.Address) })
 	first := max(0, slices.IndexFunc(lost, func(p link.Peer) bool { return p.Address > c.guests.lastInvited }))
-	exited := slices.Sorted(maps.Keys(c.juror.exited))
 	for i := range min(len(lost), maxInvitations) {
 		next := lost[(first+i)%len(lost)]
-		all, c.guests.lastInvited = append(all, Invitation{self, next, self.Epoch.Incarnation, c.tenure.length, exited}), next.Address
+		all, c.guests.lastInvited = append(all, Invitation{self, next, self.Epoch.Incarnation, c.tenure.length}), next.Address
 	}
 	return all
 }
 
 // Welcome gives the gateway a guest, in place of whoever had its address, for as long as it proves its lease.
 func (c *Court) Welcome(guest directory.Record, now clock.Time) {
+	if !c.docket.knows(link.PeerOf(guest)) { // or else the answer came late, or its link will tell
+		c.welcome(&entry{Record: guest}, now)
+	}
+}
+
+// Renamed implements link.Court. A holder that is now a guest will release its old name, and must keep its work then.
+func (c *Court) Renamed(was, is link.Peer) {
+	e := c.docket.entries[was.Name]
+	if e != nil && e.Epoch == was.Epoch && isMadeUp(is.Identity) {
+		guest := &entry{Record: e.Record, gaveUp: was.Identity}
+		guest.Name, guest.Epoch = is.Name, is.Epoch
+		c.guests.renamed = append(c.guests.renamed, guest)
+	}
+}
+
+func (c *Court) welcomeRenamed(now clock.Time) {
+	for _, guest := range c.guests.renamed {
+		if c.docket.entries[guest.Name] == nil {
+			c.welcome(guest, now)
+		}
+	}
+	c.guests.renamed = nil
+}
+
+func (c *Court) welcome(guest *entry, now clock.Time) {
 	d := &c.docket
 	for _, name := range slices.Sorted(maps.Keys(d.entries)) {
-		if e := d.entries[name]; e.Instance == guest.Instance {
-			return // the answer came late
-		} else if e.Address == guest.Address {
+		if e := d.entries[name]; e.Address == guest.Address {
 			d.show(e, false)
 		}
 	}
-	e := &entry{Record: guest}
-	d.addAbsent(e, now)
-	d.show(e, true)
+	d.addAbsent(guest, now)
+	d.show(guest, true)
 	c.passOn(now)
 }
 

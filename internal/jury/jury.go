@@ -13,6 +13,7 @@
 //     outcome, it sends no renewal and needs most of both juries.
 //  5. A gateway that has proof of another's exit acknowledges in its place, one lease later.
 //  6. A process whose name is reserved, or that has no directory, serves under a guest's name meanwhile.
+//     If its lease has lapsed it starts anew for that, unless it is a stage that has not paused.
 //  7. If the directory has forgotten a holder whose lease runs, that holder claims its name again, and keeps its work.
 //     If members that all started empty have given the name away, it claims a guest's.
 //  8. A directory that knows that it has forgotten is closed to other claims, until every juror has reported

@@ -67,12 +67,15 @@ func (p *process) invite(invitation jury.Invitation) {
 
 // visit reports whether the process is a guest.
 func (p *process) visit(invitation jury.Invitation, now clock.Time) bool {
-	p.court.Invited(invitation, now)
 	mayStartAnew := p.machine.(interface{ MayStartAnew(clock.Time) bool }).MayStartAnew
 	if p.draining || !p.court.MayVisit(mayStartAnew, now) {
 		return !p.draining && p.court.Guest() != nil
 	}
-	if p.links.Identity().Name != "" {
+	if p.court.KeepsInstance(now) {
+		p.giveUp(p.lease)
+		p.lease, p.rejoining = nil, true
+		p.later(0, func(clock.Time) { p.claim(p.name) })
+	} else if p.links.Identity().Name != "" {
 		p.startAgain(now)
 	}
 	as := p.court.Visit(p.name, invitation, now)

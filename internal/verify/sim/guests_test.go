@@ -94,17 +94,22 @@ func TestAStageThatOutlastsItsLeaseServesAgainAsANewInstance(t *testing.T) {
 }
 
 // It has lost most of its jury, but not the gateway that invites it.
-func TestAStageWithWorkWaitsForTheDirectoryThoughItIsInvited(t *testing.T) {
-	s := withJuries(t, 1, 3, replicas(1))
-	c := s.streaming(10)
-	s.after(10*time.Second, s.directory.outage())
-	for _, gateway := range s.liveGateways() {
-		if gateway != c.stream.gateway {
-			s.after(10*time.Second, s.block(s.at(c, 1), gateway))
+func TestAStageKeepsItsWorkThoughItIsInvited(t *testing.T) {
+	for _, paused := range []bool{false, true} {
+		s := withJuries(t, 1, 3, replicas(1))
+		c := s.streaming(10)
+		s.after(10*time.Second, s.directory.outage())
+		if paused {
+			s.freezeFor(s.at(c, 1), betweenTurns, 2500*time.Millisecond)
 		}
+		for _, gateway := range s.liveGateways() {
+			if gateway != c.stream.gateway {
+				s.after(10*time.Second, s.block(s.at(c, 1), gateway))
+			}
+		}
+		s.awaitClients()
+		s.expect(c.err == nil && s.restarts == 0 && s.count(record.Rebuilt, s.processes[1]) == 0, "measured: it has dropped its work")
 	}
-	s.awaitClients()
-	s.expect(c.err == nil && s.restarts == 0 && s.count(record.Rebuilt, s.processes[1]) == 0, "measured: it has dropped its work")
 }
 
 func TestAFleetThatHasLapsedServesAgainWithNoDirectory(t *testing.T) {
@@ -207,16 +212,21 @@ func TestAStageWhoseLeaseEndsUnannouncedIsReplaced(t *testing.T) {
 }
 
 func TestResumesKeepNoStageFromBecomingAGuest(t *testing.T) {
-	s := withJuries(t, 1, 1, replicas(1))
-	s.directory.outage()
-	s.crowd(12, 300)
-	old := s.gateway()
-	s.crash(old, betweenTurns, false, false)
-	s.restart(old)
-	s.runFor(5 * time.Second)
-	s.expect(!slices.ContainsFunc(s.processes[:3], func(p *process) bool { return !p.isLeased() }), "measured: a stage still has no lease")
-	s.awaitClients()
-	s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "measured: a stream has failed")
+	for _, paused := range []bool{false, true} {
+		s := withJuries(t, 1, 1, replicas(1))
+		s.directory.outage()
+		s.crowd(12, 300)
+		old := s.gateway()
+		s.crash(old, betweenTurns, false, false)
+		s.restart(old)
+		if paused {
+			s.freezeFor(s.processes[1], betweenTurns, 2100*time.Millisecond)
+		}
+		s.runFor(5 * time.Second)
+		s.expect(!slices.ContainsFunc(s.processes[:3], func(p *process) bool { return !p.isLeased() }), "measured: a stage still has no lease")
+		s.awaitClients()
+		s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "measured: a stream has failed")
+	}
 }
 
 func TestAGatewayThatOutlastsItsLeaseGoesOnAsAGuest(t *testing.T) {

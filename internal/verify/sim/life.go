@@ -195,15 +195,20 @@ func (p *process) startAgain(now clock.Time) {
 		return
 	}
 	p.sockets.closeAll()
-	if p.world.directory.reachable(p) {
-		p.world.directory.release(lost)
-	} else {
-		p.tellDirectory(func() { p.world.directory.release(lost) })
-	}
+	p.giveUp(lost)
 	p.begin(false)
 	p.rejoining = true
 	if p.draining {
 		p.later(0, p.leave)
+	}
+}
+
+func (p *process) giveUp(lost *lease) {
+	lost.tenure.End()
+	if p.world.directory.reachable(p) {
+		p.world.directory.release(lost)
+	} else {
+		p.tellDirectory(func() { p.world.directory.release(lost) })
 	}
 }
 

@@ -47,8 +47,20 @@ var juryMutants = []policyMutant{
 	{"asking on through a lapse", "TestAStallOfAllGatewaysWithNoDirectoryRedoesNoStep", []patch{
 		{"jury/holder.go", "c.askingUntil = now + 2*c.askEvery()", ""},
 	}},
-	{"a jury gets time after an invitation", "TestAStallOfAllGatewaysWithNoDirectoryRedoesNoStep", []patch{
-		{"jury/guests.go", " && !c.awaitsJury(now)", ""},
+	{"a stage outlasts its jury", "TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep", []patch{
+		{"jury/guests.go", "return isStage && ", "return false && isStage && "},
+	}},
+	{"but not its own pause", "TestAStageThatOutlastsItsLeaseServesAgainAsANewInstance", []patch{
+		{"jury/guests.go", " && now < c.askingUntil", ""},
+	}},
+	{"stages join a guest together", "TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep", []patch{
+		{"jury/guests.go", "isMadeUp(host.Identity)", "false"},
+	}},
+	{"following a holder to its guest's name", "TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep", []patch{
+		{"jury/court.go", "c.welcomeRenamed(now)", ""},
+	}},
+	{"a guest outlasts its old record", "TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep", []patch{
+		{"jury/guests.go", ", gaveUp: was.Identity", ""},
 	}},
 	{"the ride-out time", "TestAJuryExtendsALeaseForSixHoursAndNoLonger", []patch{
 		{"jury/tenure.go", "clock.Shorten(RideOut)", "RideOut"},
@@ -95,7 +107,7 @@ var juryMutants = []policyMutant{
 	{"a guest's pause is fenced", "TestAStageThatOutlastsItsLeaseServesAgainAsANewInstance", []patch{
 		{"jury/guests.go", "t == nil || !c.links.Leased(now)", "t == nil"},
 	}},
-	{"no guest drops work", "TestAStageWithWorkWaitsForTheDirectoryThoughItIsInvited", []patch{
+	{"no guest drops work", "TestAStageKeepsItsWorkThoughItIsInvited", []patch{
 		{"jury/guests.go", " && mayStartAnew(now)", ""},
 	}},
 	{"a gateway with no lease becomes a guest", "TestAFleetThatHasLapsedServesAgainWithNoDirectory", []patch{

@@ -262,6 +262,9 @@ func (p *process) settle() {
 	now := p.clock()
 	p.links.Tick(now)
 	p.court.Tick(now)
+	if invitation, joins := p.court.JoinsGuest(now); joins {
+		p.visit(invitation, now)
+	}
 	if p.lease != nil && p.lease.tenure.Until() != p.leaseEnd {
 		p.setLeaseEnd(p.lease.tenure.Until(), now)
 		if since, _ := p.lease.tenure.OnJury(now); since > 0 {

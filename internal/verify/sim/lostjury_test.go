@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// A restarted gateway is in nobody's jury, so every stage's lease lapses. Some have a result that is undelivered.
+func TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		gateways, killed int
+		down, apart      time.Duration
+	}{
+		"the only one":         {1, 1, 200 * time.Millisecond, 0},
+		"all":                  {3, 3, 200 * time.Millisecond, 0},
+		"all, for a long time": {3, 3, 15 * time.Second, 0},
+		"two of three":         {3, 2, 200 * time.Millisecond, 0},
+		"one after another":    {3, 3, 200 * time.Millisecond, 4 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed, back := range []func(*registry){nil, func(*registry) {}, (*registry).wipe, (*registry).startEmpty} {
+				s := withJuries(t, uint64(seed), test.gateways, replicas(6))
+				heal := s.directory.outage()
+				s.runFor(3 * time.Second)
+				for i, gateway := range s.liveGateways()[:test.killed] {
+					for n := 0; n < 6 && (i == 0 || test.apart > 0); n++ {
+						s.resumable(400).refusals -= int(test.down / refusalPause) // it waits for a gateway
+					}
+					s.crash(gateway, betweenTurns, seed%2 == 1, false)
+					s.after(test.down, func() { s.restart(gateway) })
+					s.runFor(test.apart)
+				}
+				if back != nil {
+					s.after(test.down+4*time.Second, func() { heal(); back(&s.directory) })
+				}
+				s.awaitClients()
+				again, wait := s.stepsAgain(), longestWait(s.clients)-test.down
+				s.expect(len(s.problems) == 0, "%q", s.problems)
+				s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "measured: seed %d: a stream has failed", seed)
+				s.expect(again == 0 && wait < 5*time.Second, "measured: seed %d: %d steps ran again, and a stream waited %v more", seed, again, wait)
+			}
+		})
+	}
+}
