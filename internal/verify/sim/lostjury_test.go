@@ -36,9 +36,8 @@ func TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep(t *testing.T) {
 				if back != nil {
 					s.after(test.down+4*time.Second, func() { heal(); back(&s.directory) })
 				}
-				s.awaitClients()
+				s.verdict()
 				again, wait := s.stepsAgain(), longestWait(s.clients)-test.down
-				s.expect(len(s.problems) == 0, "%q", s.problems)
 				s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "measured: seed %d: a stream has failed", seed)
 				s.expect(again == 0 && wait < 5*time.Second, "measured: seed %d: %d steps ran again, and a stream waited %v more", seed, again, wait)
 			}

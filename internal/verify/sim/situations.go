@@ -41,6 +41,7 @@ const (
 	leaseExtended
 	markCleared
 	guestServes
+	juryOutlasted
 	situationCount
 )
 
