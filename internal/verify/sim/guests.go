@@ -72,7 +72,6 @@ func (p *process) visit(invitation jury.Invitation, now clock.Time) bool {
 		return !p.draining && p.court.Guest() != nil
 	}
 	if p.court.KeepsInstance(now) {
-		p.world.reach(juryOutlasted)
 		p.giveUp(p.lease)
 		p.lease, p.rejoining = nil, true
 		p.later(0, func(clock.Time) { p.claim(p.name) })

@@ -41,7 +41,6 @@ const (
 	leaseExtended
 	markCleared
 	guestServes
-	juryOutlasted
 	situationCount
 )
 

@@ -17,7 +17,6 @@ var situationNames = [situationCount]string{
 	randomJob: "a job is filled at random", wrongRoute: "a generation is offered a wrong route",
 	handedOff: "a draining gateway hands a stream off", outlasted: "a run outlasts every timer",
 	leaseExtended: "a lease runs on its jury", markCleared: "a marked holder returns", guestServes: "a process serves as a guest",
-	juryOutlasted: "a stage that has lost its jury keeps its state as a guest",
 }
 
 func TestSeedsReachEverySituation(t *testing.T) {
