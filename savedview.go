@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/operate/control"
 	"fernhollow.example/baton/internal/process"
@@ -28,6 +29,7 @@ const saveEvery = 2 * time.Second
 type savedView struct {
 	Records  []directory.Record `json:"records"`
 	Controls control.Controls   `json:"controls"`
+	Vacated  []link.Peer        `json:"vacated"`
 }
 
 // viewFile returns "" if there is none. Gateways of several clusters may share a folder.
@@ -45,7 +47,7 @@ func (g *Gateway) keepSavingView() {
 	var failing bool
 	for ticks := time.Tick(saveEvery); path != ""; {
 		view := savedView{Records: n.Listed()}
-		n.Inspect(func(clock.Time) { view.Controls = g.controls })
+		n.Inspect(func(clock.Time) { view.Controls, view.Vacated = g.controls, g.owner.Vacated() })
 		if text, _ := json.Marshal(view); !bytes.Equal(text, saved) { // plain fields cannot fail
 			draft := fmt.Sprintf("%s.%x", path, g.process.Info.Series)
 			err := replaceFile(path, draft, text)
@@ -121,6 +123,7 @@ func (g *Gateway) startAsGuest(starting context.Context, view savedView, lease t
 		}
 		p.Node.Recall(others)
 		p.Node.Do(func(now clock.Time) {
+			g.owner.RecallVacated(view.Vacated)
 			if view.Controls.Serial > g.controls.Serial { // the directory may have answered meanwhile
 				g.obey(view.Controls, now)
 			}

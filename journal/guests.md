@@ -50,6 +50,6 @@ The first version let any idle gateway become a guest. One that was cut off then
 ## What is left
 
 - A process at a new address, or a gateway with no saved view, waits for the directory.
-- A restarted gateway is in nobody's jury. If most restart, every lease lapses, and stages serve again as guests once their work has ended.
+- A restarted gateway is in nobody's jury. If most restart, every lease lapses, and stages [go on as guests](bugs/guests-dropped-their-results.md).
 - Until the directory returns, `baton status` shows a guest under its predecessor's name, and other gateways do not know of a guest gateway.
-- A gateway with streams whose stages have lapsed too, as a lone one after a pause, waits until those streams have failed. The directory may return meanwhile, and then they keep their state.
+- A gateway with streams whose stages have lapsed too waits until those streams have failed, unless their jury returns or another gateway becomes a guest. The directory may return meanwhile, and then they keep their state.

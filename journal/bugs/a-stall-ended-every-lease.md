@@ -32,4 +32,4 @@ One script had a lone gateway wait for the directory after a pause. Its stages n
 
 ## What failed
 
-If the jurors are dead, stages must still begin anew, and their undelivered steps run again. Keeping their state for the next instance's resumes spared every step in 15 of 18 restarts of a lone gateway. But it failed three other scripts, two of them because a stage held state after its last client had left, so it was left out.
+If the jurors are dead, stages must still begin anew, and their undelivered steps run again. Keeping their state for the next instance's resumes spared every step in 15 of 18 restarts of a lone gateway. But it failed three other scripts, two of them because a stage held state after its last client had left, so it was left out. [A later fix](guests-dropped-their-results.md) keeps the instance itself, and needs no wait for the jury.

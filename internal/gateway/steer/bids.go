@@ -86,6 +86,10 @@ func (s cell) CellOf(where owner.Whereabouts) (int, bool) {
 			return s.serverOf(p.Cell()), true
 		}
 	}
+	// Only their own cell's gateways know of guests.
+	if last := s.scope.Marked(roster.Gateway, where.Series()); last != nil {
+		return s.serverOf(last.Cell()), true
+	}
 	return 0, false
 }
 

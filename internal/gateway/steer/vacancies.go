@@ -11,20 +11,37 @@ import (
 
 // This file remembers where stages were, since one that restarts with no directory can be found only there.
 
-func (v *view) noteVacancy(l *listing) {
+func (v *view) noteVacancy(l *listing) { v.vacate(l.peer.Address) }
+
+func (v *view) vacate(lost link.Peer) {
 	if v.vacated == nil {
 		v.vacated = map[string]link.Peer{}
 	}
-	v.vacated[roster.PublicName(l.Name)] = l.peer.Address
+	v.vacated[roster.PublicName(lost.Name)] = lost
+}
+
+// Vacated returns the last holder of each name that has none now. A guest may be at its address.
+func (s *Gateway) Vacated() (all []link.Peer) {
+	for _, name := range slices.Sorted(maps.Keys(s.view.vacated)) {
+		if lost := s.view.vacated[name]; s.scope.Find(name) == nil && s.scope.Find(lost.Name) == nil {
+			all = append(all, lost)
+		}
+	}
+	return all
+}
+
+// RecallVacated takes those that an earlier gateway saved.
+func (s *Gateway) RecallVacated(all []link.Peer) {
+	for _, lost := range all {
+		s.view.vacate(lost)
+	}
 }
 
 // Vacancies returns the holders that the gateway has lost and not seen replaced, one for each address, in no order.
 func (s *Gateway) Vacancies() []link.Peer {
 	byAddress := map[string]link.Peer{}
-	for _, name := range slices.Sorted(maps.Keys(s.view.vacated)) {
-		if lost := s.view.vacated[name]; s.scope.Find(name) == nil && s.scope.Find(lost.Name) == nil {
-			byAddress[lost.Address] = lost
-		}
+	for _, lost := range s.Vacated() {
+		byAddress[lost.Address] = lost
 	}
 	for _, l := range s.view.listed {
 		if lost := l.peer.Address; l.Verdict >= health.Unreachable {

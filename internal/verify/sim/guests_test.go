@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // restart starts a dead process's successor. A stage's has the same address.
@@ -288,17 +286,15 @@ func TestAGatewayThatIsCutOffDoesNotBecomeAGuest(t *testing.T) {
 // The stage was down when the gateway last saved its view.
 func TestARestartedGatewayFindsAGuestThatItsViewLacks(t *testing.T) {
 	s := withJuries(t, 1, 3)
-	stage, old := s.processes[0], s.gateway()
+	stage, gateway := s.processes[0], s.gateway()
 	stage.drain()
 	s.runFor(5 * time.Second)
 	s.directory.outage()
 	s.await("a guest", s.restart(stage).isLeased)
-	old.die(false)
-	gateway := s.restart(old)
-	s.runFor(8 * time.Second)
-	var verdict error
-	if found := len(gateway.owner.Peers()); found < 9 {
-		verdict = fmt.Errorf("it lists %d of 9 stages", found)
+	for range 2 { // the second time, a guest has saved the view
+		gateway.die(false)
+		gateway = s.restart(gateway)
+		s.runFor(8 * time.Second)
+		s.expect(len(gateway.owner.Peers()) == 9, "measured: it lists %d of 9 stages", len(gateway.owner.Peers()))
 	}
-	known.Fails(t, "restarted-gateway-misses-guest", verdict)
 }

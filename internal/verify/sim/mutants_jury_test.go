@@ -131,6 +131,12 @@ var juryMutants = []policyMutant{
 	{"remembering where stages were", "TestAStageThatLeftBeforeTheOutageIsFoundAgain", []patch{
 		{"gateway/steer/view.go", "v.noteVacancy(l)", ""},
 	}},
+	{"also across a restart", "TestARestartedGatewayFindsAGuestThatItsViewLacks", []patch{
+		{"gateway/steer/vacancies.go", "s.view.vacate(lost)", "_ = lost"},
+	}},
+	{"a resume from guests goes to its last owner's cell", "TestAResumeFindsTheGuestsOfAnotherCell", []patch{
+		{"gateway/steer/bids.go", "where.Series()); last != nil", "where.Series()); false"},
+	}},
 	{"inviting in turn", "TestAStageThatLeftBeforeTheOutageIsFoundAgain", []patch{
 		{"jury/guests.go", "p.Address > c.guests.lastInvited", "true"},
 	}},

@@ -74,8 +74,8 @@ func TestAGatewayForgetsAStageThatTheDirectoryDoesNotConfirm(t *testing.T) {
 	s.finish()
 }
 
-// resumeFromGuests restarts some replicas of a cell with no directory. A stream on one of them then resumes in another cell.
-func resumeFromGuests(t *testing.T, restarted int) (stepsAgain int) {
+// resumeFromGuests restarts some replicas and gateways of a cell with no directory. A stream on one of them then resumes in another cell.
+func resumeFromGuests(t *testing.T, restarted, gateways int) (stepsAgain int) {
 	t.Helper()
 	s := newCells(t)
 	s.directory.outage()
@@ -84,6 +84,10 @@ func resumeFromGuests(t *testing.T, restarted int) (stepsAgain int) {
 	for _, p := range s.stagesOf(1)[:restarted*s.stages] {
 		p.die(false)
 		guests = append(guests, s.restart(p))
+	}
+	for _, p := range s.gatewaysOf(1)[:gateways] {
+		p.die(false)
+		s.restart(p)
 	}
 	s.runFor(3 * time.Second)
 	c := s.streamingVia(s.gatewaysOf(1)[0], 400)
@@ -99,12 +103,16 @@ func resumeFromGuests(t *testing.T, restarted int) (stepsAgain int) {
 }
 
 func TestAResumeFindsTheGuestsOfAnotherCell(t *testing.T) {
-	if again := resumeFromGuests(t, 2); again > 0 {
-		t.Errorf("%d steps ran again", again)
+	for _, test := range []struct{ replicas, gateways int }{{2, 0}, {3, 0}, {2, 2}} {
+		t.Run(fmt.Sprintf("%d replicas and %d gateways", test.replicas, test.gateways), func(t *testing.T) {
+			if again := resumeFromGuests(t, test.replicas, test.gateways); again > 0 {
+				t.Errorf("%d steps ran again", again)
+			}
+		})
 	}
 }
 
-// No holder that the gateway knows is left to tell it of the others.
+// No process that the gateway knows is left to tell it of the others.
 func TestKnownAResumeMissesACellOfGuests(t *testing.T) {
-	known.Fails(t, "cell-of-guests-redoes-step", atMost("steps that ran again", resumeFromGuests(t, 3), 0))
+	known.Fails(t, "cell-of-guests-redoes-step", atMost("steps that ran again", resumeFromGuests(t, 3, 2), 0))
 }
