@@ -71,11 +71,11 @@ func auditFaults(rec *Record) []byte {
 	for _, f := range rec.Faults {
 		entry := fault{At: rec.Began.Add(f.At), Until: rec.Began.Add(f.Until), Cut: f.Cut, Covered: f.Effect == covered}
 		switch f.Effect {
-		case outage, wiped, larger:
+		case outage, larger:
 			entry.Until = rec.Began.Add(f.Settled)
 			faults = append(faults, entry)
 			entry.Until = rec.Began.Add(f.Until)
-		case planned, gatewayDraining, memberLost:
+		case planned, gatewayDraining, memberLost, wiped:
 			continue // listing these would excuse the waits that they overlap
 		}
 		if f.What == "kill" {

@@ -33,7 +33,7 @@ const (
 	// "With no live replica of a stage, new requests are refused, and accepted ones wait that long
 	// for one."
 	outage effect = "outage"
-	// "Every node claims its name again, and generations are rebuilt."
+	// As memberLost, except that epochs "start small again" (directory.md).
 	wiped effect = "wiped"
 	// "After larger losses, generations go on as fast as the survivors can rebuild, or fail."
 	larger effect = "larger loss"
@@ -65,13 +65,13 @@ func (rec *Record) any(gateway string, from, to time.Duration, effects ...effect
 }
 
 // excused returns how much of a wait such faults took up. A fault excuses only its own length, except
-// that no time is promised for getting over a wipe or a larger loss.
+// that no time is promised for getting over a larger loss.
 func (rec *Record) excused(gateway string, from, to time.Duration, effects ...effect) (total time.Duration) {
 	faults := rec.during(gateway, from, to, effects...)
 	slices.SortFunc(faults, func(a, b *Fault) int { return cmp.Compare(a.At, b.At) })
 	for _, f := range faults {
 		until := f.Until
-		if f.Effect == wiped || f.Effect == larger {
+		if f.Effect == larger {
 			until = f.Settled
 		}
 		if start, end := max(from, f.At), min(to, until); end > start {
@@ -112,7 +112,7 @@ func (rec *Record) mayRefuse(a *Attempt) bool {
 	if a.Status == 429 {
 		return rec.any(a.Gateway, a.Sent, a.Ended, atLimit)
 	}
-	return rec.any(a.Gateway, a.Sent, a.Ended, outage, wiped, gatewayDead, gatewayFrozen, gatewayCutOff, gatewayDraining)
+	return rec.any(a.Gateway, a.Sent, a.Ended, outage, gatewayDead, gatewayFrozen, gatewayCutOff, gatewayDraining)
 }
 
 // around names the faults near a time, as evidence.

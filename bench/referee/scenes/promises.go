@@ -34,7 +34,7 @@ var promises = []promise{
 	{"reset", "a reset costs no failover", nil},
 	{"disks", "names and epochs outlast members' restarts and bad disks", nil},
 	{"quorum", "a lost quorum keeps epochs and routes, and status says so", nil},
-	{"wipe", "a wiped directory grants nothing for one lease", nil},
+	{"wipe", "holders keep their names and work through a wipe, and others wait a lease", nil},
 	{"recovers", "every node serves again after a fault, and none crashes", nil},
 	{"commands", "drains, moves and scaling finish, and processes exit 0", nil},
 	{"memory", "a stage keeps within --memory, and refuses the rest", nil},

@@ -41,7 +41,7 @@ func fiveSeconds(rec *Record, v *Verdict) {
 			if length <= longest {
 				continue
 			}
-			length -= rec.excused(a.Gateway, w.from, w.to, outage, wiped, larger, gatewayFrozen, gatewayCutOff)
+			length -= rec.excused(a.Gateway, w.from, w.to, outage, larger, gatewayFrozen, gatewayCutOff)
 			if w.first {
 				// No time is promised for a prompt, only that a loss adds at most 5 s to it.
 				if !rec.any(a.Gateway, w.from, w.to, covered, planned) {
@@ -63,8 +63,8 @@ func fiveSeconds(rec *Record, v *Verdict) {
 func memberUnnoticed(rec *Record, v *Verdict) {
 	for r, a := range rec.attempts() {
 		for w := range a.waits() {
-			if w.first || !rec.any(a.Gateway, w.from, w.to, memberLost) ||
-				rec.any(a.Gateway, w.from, w.to, covered, outage, wiped, larger, gatewayFrozen, gatewayCutOff) {
+			if w.first || !rec.any(a.Gateway, w.from, w.to, memberLost, wiped) ||
+				rec.any(a.Gateway, w.from, w.to, covered, outage, larger, gatewayFrozen, gatewayCutOff) {
 				continue
 			}
 			v.Longest = max(v.Longest, w.to-w.from)

@@ -80,26 +80,59 @@ func disks(s *scene) {
 			s.keepsEpochs("disks", "a restart of all members", func() { s.kill(memberLost, briefly, members...) })
 		})
 
-	wipe := func(victims ...*node) func() {
-		return func() {
-			f := s.crash(wiped, members...)
-			for _, n := range victims {
-				empty(n)
-			}
-			if len(victims) < len(members) {
-				s.operate("member", "reset", "--data-dir", members[0].Disk())
-			}
-			s.start(members...)
-			s.undone(f)
-			granted := poll(stallLimit, func() bool {
-				serving, _ := s.status() // it fails until there is a quorum
-				return slices.ContainsFunc(s.all(), func(n *node) bool { return serving[n.name].Epoch > 0 })
-			})
-			s.read("wipe", lease.Seconds()-granted, 0, "seconds by which the first grant came early")
-		}
-	}
-	s.shuffled(wipe(members...), wipe(members[1:]...))
+	all, most := members, members[1:]
+	s.shuffled(
+		func() { s.wipeUnnoticed(all) }, func() { s.wipeUnnoticed(most) },
+		func() { s.wipeWithNewcomer(all) }, func() { s.wipeWithNewcomer(most) })
 	s.kill(covered, briefly, s.victim())
 	s.settle()
 	s.finish()
+}
+
+// wipe kills all members, and starts them again with some disks emptied and the others reset.
+func (s *scene) wipe(emptied []*node, meanwhile func()) {
+	members := s.role(testbed.Directory)
+	f := s.crash(wiped, members...)
+	for _, n := range members {
+		if slices.Contains(emptied, n) {
+			s.must(os.RemoveAll(n.Disk()))
+		} else {
+			s.operate("member", "reset", "--data-dir", n.Disk())
+		}
+	}
+	meanwhile()
+	s.start(members...)
+	s.undone(f)
+}
+
+// wipeUnnoticed checks repair-directory.md: "Running processes claim their names again, and keep their work."
+func (s *scene) wipeUnnoticed(emptied []*node) {
+	before, failovers := s.settle(), s.failovers()
+	s.wipe(emptied, func() {})
+	after := s.settle()
+	s.rest()
+	s.expect("wipe", !hasNewcomer(before, after), "a name went to another process in a wipe: %v, and then %v", before, after)
+	s.read("wipe", s.failovers()-failovers, 0, "failovers through a wipe")
+}
+
+// wipeWithNewcomer has a new process ask for a name that the directory has forgotten. For all that the
+// directory knows, the old holder's lease still runs.
+func (s *scene) wipeWithNewcomer(emptied []*node) {
+	before, n := s.settle(), s.victim()
+	s.wipe(emptied, func() { s.kill(covered, 0, n) })
+	granted := poll(stallLimit, func() bool {
+		serving, _ := s.status() // it fails until there is a quorum
+		return hasNewcomer(before, serving)
+	})
+	s.read("wipe", lease.Seconds()-granted, 0, "seconds by which the first grant to a new process came early")
+}
+
+// hasNewcomer reports whether a process holds a name that it did not hold before.
+func hasNewcomer(before, after map[string]testbed.Row) bool {
+	for name, row := range after {
+		if row.Epoch > 0 && row.PID != before[name].PID {
+			return true
+		}
+	}
+	return false
 }
