@@ -164,6 +164,9 @@ func (s *Session) HungUp() bool { return s.brokenAt >= s.heardAt }
 // Connecting reports whether the first connection is yet to be made, or another is likely to be.
 func (s *Session) Connecting() bool { return !s.everUp || !s.up && s.failures <= hopefulDials }
 
+// Reconnecting reports whether the network has ended a connection that worked, and another is likely to be made.
+func (s *Session) Reconnecting() bool { return s.everUp && s.HungUp() && s.Connecting() }
+
 // Unreachable reports whether so many dials in a row have failed that nobody seems to listen.
 func (s *Session) Unreachable() bool { return !s.Connected() && s.hopeless() }
 

@@ -179,7 +179,10 @@ func (d *Detector) witnesses(suspect *Holder) *contact {
 func (d *Detector) unreached(h *Holder, now clock.Time) bool {
 	q, backAt := h.inquiry, d.witnesses(h).since
 	justBack := backAt-q.openedAt > d.config.Permit && now < min(q.askedAt+2*d.answerTime(h), q.openedAt+cutTime)
-	return q.finding() == link.Unreached && !justBack
+	// Neither a freeze nor a loss of power resets a connection. A holder that has lost all of its own must answer
+	// a handshake for each, and the witnesses' wait among them.
+	reset := h.Link.Session().Reconnecting() && now < q.openedAt+cutTime
+	return q.finding() == link.Unreached && !justBack && !reset
 }
 
 // cutFor is how long a suspect has been silent while nothing showed the gateway to be cut off itself. One that

@@ -7,6 +7,9 @@ var healthMutants = []policyMutant{
 	{"a witness that does not", "TestLosingAThirdOfTheMachinesCostsWhatLosingOneDoes", []patch{
 		{"gateway/health/silence.go", "d.unreached(h, now) || ", ""},
 	}},
+	{"time for the handshakes after a reset", "TestResetsCostNoFailover", []patch{
+		{"gateway/health/witnesses.go", "reset := ", "reset := false && "},
+	}},
 	{"a replacement that was lost too", "TestARebuildLeavesAMachineThatWasLostToo", []patch{
 		{"gateway/health/silence.go", "h.suspect && h.HeardAt < other.suspectedAt", "false"},
 	}},

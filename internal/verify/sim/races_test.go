@@ -135,6 +135,10 @@ func TestResetsCostNoFailover(t *testing.T) {
 			s.network.reset(around(p))
 			s.after(150*time.Millisecond, s.network.partition(&cut{blocks: around(p)}))
 		},
+		"the handshakes wait for a core": func(s *script, p *process) {
+			s.network.reset(around(p))
+			s.freezeFor(p, betweenTurns, 500*time.Millisecond)
+		},
 	}
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
@@ -150,6 +154,16 @@ func TestResetsCostNoFailover(t *testing.T) {
 			s.expect(stats.Failovers+stats.Handovers == 0, "%d failovers and %d handovers", stats.Failovers, stats.Handovers)
 		})
 	}
+}
+
+func TestAHolderThatNeverReturnsFromAResetLosesItsWorkWithinTwoSeconds(t *testing.T) {
+	s := newScript(t)
+	c := s.streaming(10)
+	s.network.reset(around(s.at(c, 1)))
+	s.freezeFor(s.at(c, 1), betweenTurns, 10*time.Second)
+	s.runFor(1900 * time.Millisecond)
+	s.expect(s.gateway().owner.Stats().Evictions == 1, "the frozen stage still has its work")
+	s.finish()
 }
 
 func TestKillWithNoProofOfExitCostsAsMuchAsAFreeze(t *testing.T) {
