@@ -67,6 +67,7 @@ func (p *process) invite(invitation jury.Invitation) {
 
 // visit reports whether the process is a guest.
 func (p *process) visit(invitation jury.Invitation, now clock.Time) bool {
+	p.court.Invited(invitation, now)
 	mayStartAnew := p.machine.(interface{ MayStartAnew(clock.Time) bool }).MayStartAnew
 	if p.draining || !p.court.MayVisit(mayStartAnew, now) {
 		return !p.draining && p.court.Guest() != nil
