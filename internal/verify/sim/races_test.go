@@ -151,6 +151,7 @@ func TestResetsCostNoFailover(t *testing.T) {
 			}
 			s.finishSmoothly()
 			stats := s.gateway().owner.Stats()
+			t.Logf("measured: %d failovers", stats.Failovers)
 			s.expect(stats.Failovers+stats.Handovers == 0, "%d failovers and %d handovers", stats.Failovers, stats.Handovers)
 		})
 	}
