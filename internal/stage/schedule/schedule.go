@@ -49,9 +49,10 @@ type scheduler struct {
 	batch             batchLine
 	background
 
-	job        job
-	tokensLast bool // the last job had tokens
-	triedLast  bool // suspects had the last call that they waited for
+	job         job
+	tokensLast  bool // other work has had no turn since tokensEnded
+	tokensEnded clock.Time
+	triedLast   bool // suspects had the last call that they waited for
 	// promptsSince is when prompts last began to wait for a call, and promptsTook how long their last took.
 	promptsSince, rebuildsSince clock.Time
 	promptsTook, owedToPrompts  time.Duration
@@ -210,6 +211,13 @@ func (s *scheduler) suspectGoesNext(now clock.Time) bool {
 	return s.triedLast
 }
 
+// leavesTurnToSuspects reports whether the jobs since the tokens were too short to count as a turn. If calls are slow,
+// a transfer is due after each, and suspects would wait for one call after another.
+func (s *scheduler) leavesTurnToSuspects(now clock.Time) bool {
+	steps, _ := s.holder.Job().Size()
+	return steps == 0 && s.suspects.Len() > 0 && now-s.tokensEnded < s.run.call()
+}
+
 func (s *scheduler) fillTokens(now clock.Time) {
 	for _, b := range s.tokens.Front(s.sizes.batch) {
 		b.Prefetch()
@@ -261,7 +269,8 @@ func (s *scheduler) positionsLeft(most int) int {
 
 // fillSuspects makes a call of suspects, and of as few as there is time for.
 func (s *scheduler) fillSuspects() {
-	company := min(int(time.Duration(s.suspects.Len())*s.run.call()/suspectsTime)+1, s.limits.Steps)
+	calls := max(int(suspectsTime/max(s.run.call(), time.Microsecond)), 1) // whole ones, or a few would wait for one more
+	company := min(s.suspects.Len()/calls+1, s.limits.Steps)
 	prompts := inPrefill(s.suspects.First())
 	for range min(company, s.suspects.Len()) {
 		_, positions := s.holder.Job().Size()
@@ -304,7 +313,10 @@ func (s *scheduler) addSteps(b *holder.Binding, work holder.Work, most int) {
 
 func (s *scheduler) Finished(took time.Duration, failed bool, now clock.Time) {
 	done := s.job
-	s.job, s.tokensLast = job{}, done.tokens
+	s.job, s.tokensLast = job{}, done.tokens || s.tokensLast && s.leavesTurnToSuspects(now)
+	if done.tokens {
+		s.tokensEnded = now
+	}
 	s.settleWithPrompts(&done, took)
 	s.settleWithBatch(&done, took, now)
 	if done.transfers > 0 {

@@ -153,3 +153,29 @@ func TestFourLostReplicasEndNoRequest(t *testing.T) {
 		s.expect(c.err == nil, "seed %d: it ended with: %v", seed, c.err)
 	}
 }
+
+// The streams of a lost stage are tried apart from others. With slow calls, each turn that they miss costs most of a second.
+func TestSlowCallsLeaveTimeToTryALostStagesStreams(t *testing.T) {
+	t.Parallel()
+	var waits []time.Duration
+	for seed := range uint64(40) {
+		s := newSeededScript(t, seed, func(s *setup) {
+			s.standby, s.device.callCost, s.cost, s.stepDelay = placement.ByBudget, 400*time.Millisecond, 2*time.Millisecond, 0
+		})
+		for i := range 60 {
+			s.newClient(time.Duration(i)*time.Second, 20+s.random.IntN(80), 14)
+		}
+		for kill := range 4 {
+			s.runFor(15 * time.Second)
+			s.kill(s.pick(func(p *process) bool { return p.runsStage() && p.info.Stage == kill%2 }))
+		}
+		s.awaitClients()
+		waits = append(waits, longestWait(s.clients))
+	}
+	slices.Sort(waits)
+	median, worst := waits[len(waits)/2], slices.Max(waits)
+	measured(t, "a run's longest wait is %v in the median, and %v at worst", median, worst)
+	if median > 3300*time.Millisecond || worst > 5*time.Second {
+		t.Error("streams wait too long")
+	}
+}
