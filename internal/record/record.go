@@ -58,7 +58,8 @@ const (
 	// Dropped: the holder ended Binding.
 	Dropped
 	// Freed: it let go of the state too, so no later resume can take that over. Value is 1 if one just has,
-	// and Source is then its binding.
+	// and Source is then its binding. Count is 1 if an engine had failed on that state, or may have computed it wrongly.
+	// Older records do not say.
 	Freed
 	// Bound: the holder took Binding, and chose the state that it begins with. A resume's spare chooses again as it takes over.
 	Bound

@@ -71,7 +71,7 @@ type NoRoom struct {
 	Ref
 	// Over means that it waits no more.
 	Over bool
-	// Empty means that it has no state, and so would lose nothing by a move.
+	// Empty means that it has next to no state, and so would lose little by a move.
 	Empty bool
 }
 

@@ -42,10 +42,18 @@ type Extras struct{ Fields, Notes int64 }
 
 // At is the part that a stage holds.
 func (e Extras) At(spec model.Spec, stage int) int64 {
-	if stage == spec.Stages-1 || KeepsNotes(spec, stage) {
-		return e.Fields + e.Notes
+	return e.Fields + NoteCopies(spec, stage)*e.Notes
+}
+
+// NoteCopies is how often a stage holds each note. An inexact model's only stage has both those that it gave and those that stand.
+func NoteCopies(spec model.Spec, stage int) (copies int64) {
+	if stage == spec.Stages-1 {
+		copies++
 	}
-	return e.Fields
+	if KeepsNotes(spec, stage) {
+		copies++
+	}
+	return copies
 }
 
 // Weight is the memory that a stage needs to go on with them, however much else is preempted. Notes and the text

@@ -113,6 +113,7 @@ type contents struct {
 	inNotes   wire.NoteLog // see wire.KeepsNotes
 	state     model.State  // nil until the first job
 	stateless bool         // see handBack
+	failed    bool         // a call with it has, or its rebuild has diverged
 	log       blocks.Array
 	logSums   sums
 	notes     []string // by position, from the prompt's last; nil unless the model gave some
@@ -412,6 +413,7 @@ func (h *Holder) giveUpWith(b *binding, m wire.Dropped, now clock.Time) {
 		h.coder.Send(b.owner.link, &m)
 		h.expect(b, now)
 	}
+	b.failed = m.Cause == wire.ModelFailed || m.Cause == wire.Diverged
 	h.drop(b, now)
 }
 
@@ -441,7 +443,11 @@ func (h *Holder) drop(b *binding, now clock.Time) {
 	if b.owner != nil {
 		h.retire(b, now)
 	}
-	h.record(record.Freed, b, 0, 0, 0, now)
+	spoiled := 0
+	if b.failed || h.tainted(b.makers) {
+		spoiled = 1
+	}
+	h.record(record.Freed, b, 0, spoiled, 0, now)
 	h.discard(b, now)
 }
 

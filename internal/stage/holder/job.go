@@ -228,6 +228,7 @@ func (h *Holder) finishSteps(job *Job, now clock.Time) {
 			h.giveUpWith(b, failure, now)
 		}
 		h.finishStep(b, &job.steps[i], job.gathered[i], now)
+		h.finishRetiring(b, now)
 	}
 	if job.err == nil {
 		h.stats.Batches++

@@ -160,7 +160,7 @@ func (h *Holder) finalSizes() (sum wire.Extras, longest int64) {
 	for _, b := range h.bindings {
 		if b.role == wire.Current && b.owner != nil && !b.owner.absent {
 			fields := int64(len(b.sampling.Fields)) + b.decodedBytes
-			sum.Fields, sum.Notes = sum.Fields+fields, sum.Notes+b.finalNoteBytes()
+			sum.Fields, sum.Notes = sum.Fields+fields, sum.Notes+b.finalNoteBytes(h.noteCopies())
 			if !b.isBatch() {
 				longest = max(longest, h.bytesFor(b.positions)+fields)
 			}

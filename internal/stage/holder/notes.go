@@ -36,18 +36,20 @@ func (b *binding) takeInputNotes(from int, notes wire.NoteLog) {
 	}
 }
 
-// finalNoteBytes is what a binding's notes would take after its last token. It goes by those so far, and before
-// the first token by the longest that they may be.
-func (b *binding) finalNoteBytes() int64 {
+func (h *Holder) noteCopies() int64 { return wire.NoteCopies(h.config.Spec, h.config.Stage) }
+
+// finalNoteBytes is what each of a binding's copies of its notes would take after its last token. It goes by
+// those so far, and before the first token by the longest that they may be.
+func (b *binding) finalNoteBytes(copies int64) int64 {
 	made, all := int64(b.computed()-b.firstToken()), int64(b.positions-b.firstToken())
 	switch {
-	case b.noteBytes == 0:
+	case b.noteBytes == 0 || copies == 0:
 		return 0
 	case made <= 0:
 		return all * int64(wire.NoteOverhead+b.noteBytes)
 	}
 	skipped := int64(min(b.seen.Length, len(b.notes)) * wire.NoteOverhead)
-	return skipped + (b.extraBytes-int64(len(b.sampling.Fields))-skipped)*all/made
+	return (skipped + (b.extraBytes-int64(len(b.sampling.Fields))-skipped)*all/made) / copies
 }
 
 func (b *binding) noteAt(position int) string {

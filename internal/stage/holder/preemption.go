@@ -115,8 +115,13 @@ func (h *Holder) stopWaiting(b *binding, now clock.Time) {
 func (h *Holder) tellOfRoom(b *binding, found bool) {
 	if b.owner != nil && b.toldNoRoom == found {
 		b.toldNoRoom = !found
-		h.coder.Send(b.owner.link, &wire.NoRoom{Ref: wire.Ref{Binding: b.principal().id}, Over: found, Empty: b.principal().computed() == 0})
+		h.coder.Send(b.owner.link, &wire.NoRoom{Ref: wire.Ref{Binding: b.principal().id}, Over: found, Empty: h.hasHardlyBegun(b.principal())})
 	}
+}
+
+// hasHardlyBegun reports whether a binding has no state, or only the one chunk that it had room for as a spare.
+func (h *Holder) hasHardlyBegun(b *binding) bool {
+	return b.computed() == 0 || b.computed() <= h.chunkPositions && b.room < b.target
 }
 
 // makeWay begins to free some bytes for a binding, and reports whether they will be free soon.
@@ -136,6 +141,7 @@ func (h *Holder) makeWay(b *binding, bytes int64, now clock.Time) bool {
 		return true
 	}
 	lacking := shortfall{seniority: b.seniority(), bytes: bytes - h.free() - h.ownChunkBytes(b), waited: b.waited(now)}
+	lacking.holdsUpSource = h.config.Stage > 0 && b.in.Cursor > b.computed()
 	victims := chooseVictims(lacking, h.occupants(b, now))
 	for _, victim := range victims {
 		h.preempt(victim.binding, b.born, now)

@@ -109,12 +109,12 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 	*list = append(*list, remnant{binding: b, tag: b.tag, since: now, until: b.retireUntil})
 }
 
-// hasResults reports whether a retired binding has any that a resume could use.
+// hasResults reports whether a retired binding has any that a resume could use, or is computing its first.
 func (b *binding) hasResults() bool {
 	if b.role != wire.Current || b.isSpentVictim(b.seen.Length) {
 		return false
 	}
-	return b.log.Len() > 0 && !b.loading()
+	return (b.log.Len() > 0 || b.stepping) && !b.loading()
 }
 
 // eachRemnant visits those of a completion.

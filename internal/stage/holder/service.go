@@ -155,7 +155,7 @@ func (h *Holder) occupants(needy *binding, now clock.Time) (occupants []occupant
 		counts := b.role == wire.Current || b.isSavedVictim()
 		if bytes := h.freeable(b, now); counts && b != needy && bytes > 0 {
 			use := h.useOf(b, needy.waited(now), now)
-			occupants = append(occupants, occupant{binding: b, seniority: b.seniority(), bytes: bytes, use: use})
+			occupants = append(occupants, occupant{binding: b, seniority: b.seniority(), bytes: bytes, use: use, idle: now - b.idleSince()})
 		}
 	}
 	return occupants

@@ -62,6 +62,7 @@ type occupant struct {
 	seniority
 	bytes int64
 	use   use
+	idle  time.Duration
 }
 
 // shortfall is the memory that a binding has waited for.
@@ -69,11 +70,15 @@ type shortfall struct {
 	seniority
 	bytes  int64
 	waited time.Duration
+	// holdsUpSource means that an earlier stage must keep its results until this one has used them.
+	holdsUpSource bool
 }
 
 // outranks reports whether a shortfall may be met from an occupant.
 func (s shortfall) outranks(o occupant) bool {
 	switch {
+	case s.holdsUpSource && o.use >= stalled && min(o.idle, s.waited) > stalledAfter: // it may be waiting for that stage, whatever its tier
+		return true
 	case s.batch != o.batch:
 		return o.batch
 	case o.use >= stalled:

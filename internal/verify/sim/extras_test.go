@@ -52,6 +52,20 @@ func TestOnlyTheNotesThatAStageCanHoldAreAccepted(t *testing.T) {
 	}
 }
 
+// It keeps each note twice. Every answer here fits with one copy.
+func TestAnInexactModelsOnlyStageAcceptsNoAnswerWhoseNotesOutgrowIt(t *testing.T) {
+	t.Parallel()
+	for tokens, fits := range map[int]bool{600: true, 1500: false} {
+		s := costly(t, replicas(1), func(s *setup) {
+			s.stages, s.notes, s.inexact, s.stateBytes, s.memory, s.stepDelay = 1, true, true, 64, 1<<20, 0
+		})
+		sampling := model.Sampling{Seed: 4, Fields: model.Fields(strings.Repeat(" ", 400))}
+		c := s.send(0, owner.Request{Prompt: randomPrompt(s.random, 10), MaxTokens: tokens, Sampling: sampling, NoteBytes: 420})
+		s.awaitClients()
+		s.expect(c.refused != fits && (c.err == nil) == fits, "it got %d of %d tokens, and the error %v", len(c.request.Seen), tokens, c.err)
+	}
+}
+
 // longBesideFields kills the holder of a stream that nearly fills a stage, whose peer has been offered large fields.
 func longBesideFields(t *testing.T, resumed bool) (*script, *client) {
 	t.Helper()

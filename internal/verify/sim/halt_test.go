@@ -8,6 +8,7 @@ import (
 
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // wastedOutput reports a position that was computed again, though the next stage never stepped on its first output.
@@ -330,4 +331,25 @@ func TestAnHeirsDrainTimesOutAsItTakesOver(t *testing.T) {
 	if measured(t, "%d failovers", failovers); failovers > 0 {
 		t.Error("want none")
 	}
+}
+
+// The stage stays until a later one has room for batch work's results. The stream that has that room
+// waits for the stage's successor, which starts only once it has gone.
+func TestBatchResultsDoNotHoldAnOnlyReplicaWhoseDrainHasTimedOut(t *testing.T) {
+	s := newScript(t, roomFor(1, 400), func(s *setup) { s.stages, s.cost = 3, time.Millisecond })
+	first := s.firstStage()
+	last := s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 2 })
+	last.engine.slowness = 10
+	s.ofTier(wire.Batch, 300, 20)
+	s.runFor(100 * time.Millisecond)
+	last.engine.slowness = 0
+	c := s.unrefused(0, 300, 50)
+	c.request.Tier = wire.Priority
+	s.awaitTokens(c, 1)
+	first.drainWithin(time.Millisecond)
+	s.await("the exit", func() bool { return first.dead })
+	s.startStage(0, 0, "", false)
+	s.awaitClients()
+	measured(t, "it waited %v, and ended with %v", c.longestWait, c.err)
+	s.expect(s.finish().RedoneSteps == 0, "steps were redone")
 }

@@ -7,6 +7,9 @@ var tiersMutants = []policyMutant{
 	{"unused claims are lent", "TestUnsentBatchOutputsBlockNoStandardRequest", []patch{
 		{"stage/holder/memory.go", "h.lendUnused(bytes, now)", ""},
 	}},
+	{"a stalled stream makes way for results", "TestBatchResultsDoNotHoldAnOnlyReplicaWhoseDrainHasTimedOut", []patch{
+		{"stage/holder/victims.go", "case s.holdsUpSource &&", "case false &&"},
+	}},
 	{"a pause ends a slice", "TestAPausedPromptStopsInTheMiddleOfASlice", []patch{
 		{"stage/holder/verbs.go", "b.computable()-position", "b.in.Cursor-position"},
 	}},

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // hangUpInAStep leaves a stream whose last stage has a result that no gateway will get.
@@ -105,6 +107,33 @@ func TestTheResultsOfAStreamThatWasSentAwayOutlastAnOutageOfAllGateways(t *testi
 	s.runFor(12 * time.Second)
 	c.connect()
 	s.expectNoStepAgain(c, "after 12 s")
+}
+
+func TestStateThatALongCallHasKeptPastItsTimeIsFreedWithThatCall(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, twoGateways)
+	c := s.streaming(20)
+	stuck, gateway, g := s.at(c, 0), c.stream.gateway, c.stream.generation
+	stuck.engine.stuckFor = 17100 * time.Millisecond
+	s.next(record.Stepped, 0)
+	c.stream, c.done, c.cutOff = nil, true, true
+	gateway.turn(func(now clock.Time) { gateway.owner.Cancel(g, owner.ErrCutOff, now) })
+	s.verdict()
+}
+
+func TestAFirstStepThatIsStillUnderWayIsKeptForAResume(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, twoGateways)
+	c := s.request(20, 5)
+	gateway, g := c.stream.gateway, c.stream.generation
+	s.at(c, 0).engine.stuckFor = 7 * time.Second
+	s.next(record.Stepped, 0)
+	c.stream, c.cutOff = nil, true
+	gateway.turn(func(now clock.Time) { gateway.owner.Cancel(g, owner.ErrCutOff, now) })
+	s.runFor(8 * time.Second)
+	c.request.Earlier = g.Earlier()
+	c.connect()
+	s.expectNoStepAgain(c, "after 8 s")
 }
 
 // Only two gateways have any business with the stage, and the other one goes on with a larger jury.

@@ -34,17 +34,19 @@ func TestTiersKeepThePromisesThroughFaults(t *testing.T) {
 func TestSeedsInTiersThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	for seed, bug := range map[uint64]string{
-		1187:   "a copy of batch work evicted itself",
-		1885:   "batch work that had been handed off was asked to leave",
-		2963:   "outputs that a rebuild was reading again kept a higher tier from memory",
-		4819:   "a rebuild after a preemption was counted as a redone step",
-		8947:   "a rebuild after an eviction was counted as a redone step",
-		6438:   "batch work waited for the memory of its own spare",
-		7619:   "a priority stream starved a standard one",
-		22037:  "a stage moved while the next needed its log",
-		25912:  "a returning stream was sent less than its heir had to rebuild",
-		707757: "a search waited for an answer over a link that its gateway had ended",
-		911962: "a returning stream's refill was never sent the rest of the history",
+		1187:    "a copy of batch work evicted itself",
+		1885:    "batch work that had been handed off was asked to leave",
+		2963:    "outputs that a rebuild was reading again kept a higher tier from memory",
+		4819:    "a rebuild after a preemption was counted as a redone step",
+		8947:    "a rebuild after an eviction was counted as a redone step",
+		6438:    "batch work waited for the memory of its own spare",
+		7619:    "a priority stream starved a standard one",
+		22037:   "a stage moved while the next needed its log",
+		25912:   "a returning stream was sent less than its heir had to rebuild",
+		707757:  "a search waited for an answer over a link that its gateway had ended",
+		727157:  "an heir stayed with its first chunk on a full holder, beside an empty peer",
+		911962:  "a returning stream's refill was never sent the rest of the history",
+		5281034: "a request with a cached prefix kept the room that batch outputs had to pass",
 	} {
 		if r := runInTiers(seed, nil); !r.OK() {
 			t.Errorf("%s:\n%v", bug, &r)
