@@ -57,6 +57,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Large state, and conversations between turns](catching-up.md)
 - [Dividing the fleet into cells](dividing-into-cells.md)
 - [Second faults, and what no copy can cover](second-faults.md)
+- [What fresh seeds found](fresh-seeds.md)
 - [Tiers](tiers.md)
 - [Keeping batches under churn](batches-under-churn.md)
 

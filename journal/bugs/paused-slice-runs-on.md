@@ -14,7 +14,9 @@
 
 The outside check reported two steps that ran twice while a host was drained from a full fleet. Both were the last position of a rebuild at the last stage, after a preemption. The gateway's record shows each token emitted from the first result, 520 ms and 80 ms before that. The checker had gone by later decodings of the same tokens, which were not this stream's emissions.
 
-## Left as they are
+## Left as they were
+
+[A later search](../fresh-seeds.md) took these up.
 
 | Seed | What happens |
 | --- | --- |

@@ -359,3 +359,22 @@ func TestAHangUpExcusesOnlyAResumeThatComesLate(t *testing.T) {
 		}
 	}
 }
+
+// Its owner has ended the generation, and so records no loss.
+func TestAHolderMayFreeAResultEarlyOnlyIfItWasSpoiled(t *testing.T) {
+	for spoiled := range 2 {
+		s := newScene(Options{AllFaults: true})
+		s.token(1, 0)
+		s.step(record.Stepped, 0, 1, 0, 1)
+		s.do(0, record.Event{Kind: record.Ended, Value: uint64(record.Cancelled), Count: 1})
+		s.do(1, record.Event{Kind: record.Freed, Binding: 1, Count: spoiled})
+		s.generation++
+		s.do(0, record.Event{Kind: record.Began, Count: 2, Value: 2, Source: s.generation - 1})
+		s.bind(0, 3, 0)
+		s.recompute(3)
+		s.end(record.Completed)
+		if r := s.Finish(s.now); r.OK() != (spoiled == 1) || r.RedoneSteps != 1 {
+			t.Errorf("with a count of %d, got\n%v", spoiled, r)
+		}
+	}
+}

@@ -367,3 +367,24 @@ func TestOnlyAnInexactModelMayRebuildOtherTokens(t *testing.T) {
 		}
 	}
 }
+
+// Binding 3 rebuilds position 0 with the checksum 0, and then takes over an earlier generation's, with the checksum 7.
+func TestAReaderIsHeldToTheLogThatItsSourceTookOver(t *testing.T) {
+	for _, read := range []uint64{0, 7} {
+		s := newScene(Options{})
+		s.token(1, 0)
+		s.lose(1, 2)
+		s.failOver()
+		s.do(3, record.Event{Kind: record.Reused, Binding: 3, Count: 1, Value: 1})
+		s.do(3, record.Event{Kind: record.Produced, Binding: 3, Count: 1, Value: 7})
+		s.bind(1, 4, 1)
+		s.do(4, record.Event{Kind: record.Accepted, Stage: 1, Binding: 4, Source: 3, Count: 1, Value: read, Name: nameOf(3), Epoch: first})
+		s.run(record.Rebuilt, 1, 4, 0)
+		s.step(record.Stepped, 0, 3, 0, 1)
+		s.step(record.Stepped, 1, 4, 3, 1)
+		s.end(record.Cancelled)
+		if r := s.Finish(s.now); r.OK() != (read == 7) {
+			t.Errorf("having read %d, got\n%v", read, r)
+		}
+	}
+}

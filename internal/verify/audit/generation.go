@@ -48,6 +48,7 @@ type binding struct {
 	placed, current, lost, dropped clock.Time
 	cause                          record.Cause
 	heir                           uint64 // the binding that took it over
+	spoiled                        bool   // see [record.Freed]
 	told                           int32  // see [record.Told]
 	// The owner's moments and the holder's, for what has to come before what.
 	wasPlaced, wasCrowned, wasLost moment
@@ -109,7 +110,7 @@ func (g *generation) add(p *Process, e *record.Event) {
 		b.holder, b.dropped = p, e.At
 	case record.Freed:
 		b := g.binding(e.Stage, e.Binding)
-		b.wasFreed, b.heir = p.last, e.Source
+		b.wasFreed, b.heir, b.spoiled = p.last, e.Source, e.Count == 1
 	default:
 		g.addEntry(p, e)
 	}

@@ -63,6 +63,9 @@ func (t *trial) progress() []clock.Time {
 		if b.before == nil {
 			found[b.stage] = b.reach(record.Reused, never)
 		}
+		if b.lost < t.firstToken() && high <= t.foundAfter(b.stage) { // so only its own word could show the owner how far it got
+			high = max(highest[b.stage], min(high, b.told))
+		}
 		highest[b.stage] = high
 	}
 	for _, b := range t.reigns {
@@ -75,6 +78,16 @@ func (t *trial) progress() []clock.Time {
 	}
 	slices.Sort(times)
 	return times
+}
+
+// foundAfter is the most positions that the first binding of any later stage began with.
+func (t *trial) foundAfter(stage int) (most int32) {
+	for _, b := range t.reigns {
+		if b.stage > stage && b.before == nil {
+			most = max(most, b.reach(record.Reused, never))
+		}
+	}
+	return most
 }
 
 // knownReach is how far a binding got. Of one that was lost in its rebuild, the owner can know only what it was told,

@@ -43,6 +43,8 @@ type relic struct {
 	stepped      int32
 	failed       bool
 	heir         uint64
+	// spoiled is its holder's word for a failure, which an owner that has gone or ended the generation cannot record.
+	spoiled bool
 	// forsaken is the end of its results, if its holder ended it only for want of news from its owner.
 	forsaken int32
 	// An heir's rebuild is over once what it has produced reaches its resume point.
@@ -51,8 +53,8 @@ type relic struct {
 	handedOver bool
 	// reigned means that it was its stage's current binding at the end.
 	reigned bool
-	// empty means that it was its stage's current binding at the end, and had neither computed nor been given anything.
-	empty bool
+	// had is how many positions it had computed or been given.
+	had int32
 	// evicted means that it was the last current binding of batch work, and its holder gave it up though nothing had failed.
 	evicted bool
 }
@@ -86,10 +88,10 @@ func (c *Checker) remainsOf(g *generation) *remains {
 		}
 		r.bindings = append(r.bindings, relic{
 			stage: b.stage, number: b.number, instance: b.instance, reigned: b.current != never && b.after == nil && b.lost == never,
-			began: began, freed: b.wasFreed, stepped: b.stepped(), failed: c.failed(g, b), heir: b.heir,
+			began: began, freed: b.wasFreed, stepped: b.stepped(), failed: c.failed(g, b), heir: b.heir, spoiled: b.spoiled,
 			forsaken: g.forsaken(b), resume: int32(b.resume), produced: b.reach(record.Produced, never), handedOver: b.after != nil && b.lost == never,
 			evicted: g.batch && b.cause == record.GivenUp && b.reignsLast(),
-			empty:   b.current != never && b.after == nil && b.lost == never && max(b.reach(record.Produced, never), b.reach(record.Copied, never), b.reach(record.Reused, never)) == 0,
+			had:     max(b.reach(record.Produced, never), b.reach(record.Copied, never), b.reach(record.Reused, never)),
 		})
 	}
 	return r
@@ -101,7 +103,8 @@ func (b *binding) reignsLast() bool { return b.current != never && b.after == ni
 func (r *remains) free(e *record.Event, now moment) bool {
 	i := slices.IndexFunc(r.bindings, func(old relic) bool { return old.stage == e.Stage && old.number == e.Binding })
 	if i >= 0 {
-		r.bindings[i].freed, r.bindings[i].heir = now, e.Source
+		old := &r.bindings[i]
+		old.freed, old.heir, old.spoiled = now, e.Source, e.Count == 1
 	}
 	return i >= 0
 }
@@ -164,6 +167,7 @@ func (t *trial) legacyOf(r *remains, b *binding) (l legacy) {
 			continue
 		}
 		l.stepped = max(l.stepped, old.stepped)
+		old.failed = old.failed || old.spoiled && old.freed.at <= t.searched(b)+t.slack(old.freed.process, b.holder)
 		if !old.failed {
 			l.sound = max(l.sound, old.stepped)
 		}
@@ -224,16 +228,16 @@ func pastRebuild(from int32, b *binding, selves []*remains) int32 {
 	return end
 }
 
-// dueRebuild is the resume point of an heir that had yet to begin its rebuild when its generation ended, in an earlier
-// generation or since, or 0. It had nothing to take over, and the positions below had to be computed again anyway.
+// dueRebuild is the resume point of an heir that had yet to rebuild some position when its generation ended, in an earlier
+// generation or since, or 0. The positions from that one up to there had to be computed again anyway.
 // So had those that batch work had delivered before its state was taken.
-func dueRebuild(stage int, earlier *remains, selves []*remains) (end int32) {
+func dueRebuild(stage int, from int32, earlier *remains, selves []*remains) (end int32) {
 	for _, r := range selves {
 		if r.batch && r.requeuedFrom == earlier.id {
 			end = max(end, earlier.accepted)
 		}
 		for _, old := range r.bindings {
-			stateless := old.empty || old.evicted
+			stateless := old.reigned && old.had <= from || old.evicted
 			if r.began >= earlier.began && old.stage == stage && stateless {
 				end = max(end, old.resume)
 			}
@@ -264,7 +268,7 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 		if min(left.stepped, end) <= from {
 			continue
 		}
-		counted := max(from, dueRebuild(b.stage, earlier, selves))
+		counted := max(from, dueRebuild(b.stage, from, earlier, selves))
 		redone = max(redone, min(left.stepped, end)-counted)
 		if earlier.hungUp && !t.endedByOwner(earlier, selves) {
 			abandoned = max(abandoned, min(left.letGo, end)-counted)

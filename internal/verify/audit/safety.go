@@ -161,9 +161,20 @@ func (t *trial) checkSources(b *binding) {
 }
 
 // logWalk finds a binding's checksums at rising positions.
-type logWalk struct{ next int }
+type logWalk struct {
+	next  int
+	began bool
+}
 
 func (w *logWalk) sumAt(b *binding, to int32) (sum uint64, ok bool) {
+	if !w.began { // a spare may have dropped what it had rebuilt, unsent, for an earlier generation's log
+		w.began = true
+		for i := range b.entries {
+			if b.entries[i].kind == record.Reused {
+				w.next = i
+			}
+		}
+	}
 	for ; w.next < len(b.entries); w.next++ {
 		if e := &b.entries[w.next]; e.kind == record.Produced && e.to >= to {
 			return e.value, e.to == to

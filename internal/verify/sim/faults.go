@@ -48,11 +48,29 @@ func (w *world) reportCut(since clock.Time, hit func(stage *process) bool) {
 func (w *world) reportPartition(c *cut) {
 	for _, p := range w.processes {
 		parted := func(q *process) bool { return q != p && c.parts(p, q) && !w.unplugs(c, q) }
-		if w.allFaults && p.holder != nil && cmp.Or(c.victim, p) == p && slices.ContainsFunc(w.processes, parted) && (c.resets || w.now-c.from >= w.permit) {
+		if !w.allFaults || p.holder == nil || cmp.Or(c.victim, p) != p || !slices.ContainsFunc(w.processes, parted) {
+			continue
+		}
+		if since := w.partedSince(c, p); c.resets || w.now-since >= w.permit {
 			beside := !slices.ContainsFunc(w.processes, func(q *process) bool { return q.owner != nil && parted(q) })
-			w.checker.AddFault(audit.Fault{PID: p.pid, At: time.Unix(0, int64(c.from)), Until: time.Unix(0, int64(w.now)), Cut: true, Beside: beside})
+			w.checker.AddFault(audit.Fault{PID: p.pid, At: time.Unix(0, int64(since)), Until: time.Unix(0, int64(w.now)), Cut: true, Beside: beside})
 		}
 	}
+}
+
+// partedSince is when a cut began, or an earlier one that still kept a stage from the same gateway then.
+// Two short ones that overlap are one long one.
+func (w *world) partedSince(c *cut, stage *process) clock.Time {
+	since := c.from
+	for _, earlier := range slices.Backward(w.network.everyCut) {
+		both := func(q *process) bool {
+			return q.owner != nil && c.parts(stage, q) && earlier.parts(stage, q) && !w.unplugs(earlier, q)
+		}
+		if earlier.from < since && earlier.until >= since && cmp.Or(earlier.victim, stage) == stage && slices.ContainsFunc(w.processes, both) {
+			since = earlier.from
+		}
+	}
+	return since
 }
 
 // cutting returns an undo that also reports the fault, as one that began now.

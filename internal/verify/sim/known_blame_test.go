@@ -18,6 +18,22 @@ func TestKnownSixKillsEndARequest(t *testing.T) {
 	known.Fails(t, "kills-end-request", c.err)
 }
 
+// Each error comes just after the engine has passed its canaries, and one at another machine came first.
+func TestKnownFiveErrorsInARowBarARequest(t *testing.T) {
+	s := newScript(t, replicas(6), slowCalls)
+	c := s.streaming(20)
+	setPicky := func(picky bool) {
+		for _, p := range s.processes {
+			p.engine.picky = picky && p.info.Stage == 0
+		}
+	}
+	setPicky(true)
+	s.await("five failed calls", func() bool { return c.done || s.failedCalls[c.seed()] == 5 })
+	setPicky(false)
+	s.verdict()
+	known.Fails(t, "kills-end-request", c.err)
+}
+
 // After one loss, nothing tells the bad request from the others that need the last replica.
 func TestKnownABadTokenEndsBothOfTwoReplicas(t *testing.T) {
 	s := newScript(t, replicas(2), slowRestarts)

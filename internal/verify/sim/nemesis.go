@@ -166,6 +166,7 @@ type nemesis struct {
 	harmed bool
 	// leftSlow: a slow stage was never healed, so a rebuild that diverged elsewhere may not finish in time.
 	leftSlow bool
+	excuses
 }
 
 func newNemesis(w *world, m *mode) *nemesis {
@@ -185,6 +186,7 @@ func newNemesis(w *world, m *mode) *nemesis {
 
 func (n *nemesis) watch(p *process, e *record.Event) {
 	w := n.world
+	n.note(e)
 	switch {
 	case !n.mode.gentle:
 	case p.holder != nil:

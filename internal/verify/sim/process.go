@@ -195,6 +195,9 @@ func (p *process) Record(e record.Event) {
 	if e.Kind == record.Began && p.owner.Cell() > 0 {
 		w.cellOf[e.Generation] = p.owner.Cell()
 	}
+	if e.Kind == record.Dropped {
+		w.droppedAt = w.now
+	}
 	if !w.unchecked {
 		p.record.Record(e)
 	}

@@ -120,6 +120,9 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if m.divided {
 		divide(&s, rand.New(rand.NewPCG(seed, 48)))
 	}
+	if m.tiered { // batch work may wait for as much longer, and most events are ticks
+		s.eventLimit = maxEvents * max(s.replicas/3, 1) * int(crawlLimit/runLimit)
+	}
 	s.allFaults, s.oneFault = true, m.stagesOnly && m.maxFaults == 1
 	w := newWorld(s, random, trace)
 	w.say("%s: %+v", m.name, s)
@@ -166,7 +169,9 @@ func (n *nemesis) judgeLosses(r *audit.Report) {
 	}
 	// A stream that is not resumable leaves nothing, and short memory need not keep the results of a completed one.
 	excused := w.memory < plenty || slices.ContainsFunc(w.clients, func(c *client) bool { return !c.request.Resumable && len(c.generations) > 1 })
-	if r.RedoneSteps > r.AbandonedSteps || r.RedoneSteps > 0 && !excused {
+	// A stage that halted with no heir took with it the tokens that were still on their way to a client.
+	halted := w.haltedWithState && n.resumedWithoutHolder
+	if !halted && (r.RedoneSteps > r.AbandonedSteps || r.RedoneSteps > 0 && !excused) {
 		w.problem("%d steps were redone, though nothing died, paused, failed or was cut off", r.RedoneSteps)
 	}
 	lost := n.lostWork > 0 || r.LostPositions > 0 && !w.haltedWithState
@@ -340,7 +345,7 @@ func (w *world) awaitZeroState() {
 		case p.owner != nil:
 			return p.owner.Live()+p.owner.Relay.Live() > 0
 		}
-		return !p.holder.Empty() && !p.movesCache() || p.engine.open > 0 && w.now >= freeBy[p]
+		return (!p.holder.Empty() && !p.movesCache() || p.engine.open > 0) && w.now >= freeBy[p]
 	}
 	w.runUntil(freeLimit, func() bool { return !slices.ContainsFunc(w.processes, holds) })
 	if slices.ContainsFunc(w.processes, (*process).hung) { // on an input that was on its way when the last client left
@@ -362,12 +367,14 @@ func (w *world) awaitZeroState() {
 		}
 	}
 	for _, p := range w.processes {
-		if by := freeBy[p]; by > 0 && !w.runUntil(by-w.now, func() bool { return p.dead || p.engine.open == 0 }) {
+		if by := freeBy[p]; by > 0 && !w.runUntil(by-w.now, func() bool { return p.dead || p.engine.open == 0 && (p.holder.Empty() || p.movesCache()) }) {
 			w.problem("%v still holds state after its model's last call", p)
 		}
 	}
 	keepsResults := func(p *process) bool { return !p.dead && p.holder != nil && p.holder.Remnants() > 0 }
-	if !w.runUntil(w.resultsLimit(), func() bool { return !slices.ContainsFunc(w.processes, keepsResults) }) {
+	freed := func() bool { return !slices.ContainsFunc(w.processes, keepsResults) }
+	// A stage counts from when it hears of a stream's end, which may have been held up by the last fault.
+	if !w.runUntil(w.resultsLimit(), freed) && !w.runUntil(w.droppedAt+w.resultsLimit()-w.now, freed) {
 		w.problem("a stage still keeps a stream's results, %v after its state", w.resultsLimit())
 	}
 	awaitsGateway := func(p *process) bool { return !p.dead && p.holder != nil && p.holder.Unattended() > 0 }
@@ -404,10 +411,10 @@ func (p *process) movesCache() bool {
 
 // judgeEndings finds generations that failed though nothing forced them to.
 func (w *world) judgeEndings(m *mode, n *nemesis) {
-	poisoned, outbreaks := 0, 0
+	poisoned, outbreaks, copies := 0, 0, 0
 	for _, c := range w.clients {
 		if c.poisoned() {
-			poisoned, outbreaks = poisoned+1, outbreaks+c.cellsReached()
+			poisoned, outbreaks, copies = poisoned+1, outbreaks+c.cellsReached(), copies+n.copies(c)
 		}
 	}
 	for _, c := range w.clients {
@@ -416,16 +423,17 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 			w.problem("client %d was sent away, though its gateway reached a whole route", c.number)
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
 		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
-		case errors.Is(c.err, owner.ErrStalled) && (n.injected > 1 || poisoned > 1 || c.doomed()) && w.heldUpByEngines(c):
+		case errors.Is(c.err, owner.ErrStalled) && (n.injected > 1 || poisoned+copies > 1 || c.doomed()) && w.heldUpByEngines(c):
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0 && !w.inexact:
 		case errors.Is(c.err, owner.ErrDiverged) && w.servedWrongly():
 		// Poison that has failed on only one machine is not named.
 		case (errors.Is(c.err, owner.ErrPoisonous) || errors.Is(c.err, owner.ErrModel)) && c.doomed():
+		case (errors.Is(c.err, owner.ErrPoisonous) || errors.Is(c.err, owner.ErrModel)) && n.hounded(c):
 		default:
 			w.problem("client %d failed needlessly: %v", c.number, c.err)
 		}
 	}
-	if m.poisons && w.exits-w.lostToChecks() > w.casualtyLimit()*outbreaks {
+	if m.poisons && w.exits-w.lostToChecks() > w.casualtyLimit()*outbreaks+copies {
 		w.problem("%d poisonous requests cost %d processes", poisoned, w.exits)
 	}
 }

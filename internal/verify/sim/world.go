@@ -98,7 +98,9 @@ type world struct {
 	keys      uint64 // the last that a heartbeat was given
 	// exits counts the processes that ended by their own doing.
 	exits int
-	hangs []hang
+	// droppedAt is when a stage last ended a binding.
+	droppedAt clock.Time
+	hangs     []hang
 	// faults are the times of the injected faults that last until they are healed.
 	faults []*span
 	// restarts counts the instances that lost their names. A peer cannot tell the next from a new process.
