@@ -31,6 +31,7 @@ type Invitation struct {
 
 type guests struct {
 	tenure      *Tenure  // of the process's latest visit
+	renamed     []*entry // for the next Tick to welcome
 	lastInvited string   // an address
 	recalled    []string // names that no watch has reported yet
 }
@@ -69,11 +70,34 @@ func (c *Court) RenewGuest(now clock.Time) time.Duration {
 	return t.length / asksPerLease
 }
 
-// MayVisit reports whether the process may become a guest, as a new instance if it has had a name.
-// One that would lose work by that waits, since the directory may yet renew its lease.
+// MayVisit reports whether the process may become a guest. If it has had a name, it must start anew unless it
+// [Court.KeepsInstance]. One that would lose work by that waits, since the directory may yet renew its lease.
 func (c *Court) MayVisit(mayStartAnew func(clock.Time) bool, now clock.Time) bool {
-	return !c.links.Leased(now) && mayStartAnew(now)
+	return c.KeepsInstance(now) || !c.links.Leased(now) && mayStartAnew(now)
 }
+
+// KeepsInstance reports whether a stage has lost its lease only because its jury is away. As a guest it then goes
+// on with its links and state, whose steps permits guard. It has not paused, so there is nothing to fence.
+func (c *Court) KeepsInstance(now clock.Time) bool {
+	isStage := c.config.Juror.ID == 0
+	return isStage && !c.links.Leased(now) && c.tenure != c.Guest() && now < c.askingUntil
+}
+
+// JoinsGuest returns the invitation that such a stage takes from its link with a gateway that is a guest.
+// Real ones come in turn, and the first stages to get one would be given the others' work.
+func (c *Court) JoinsGuest(now clock.Time) (i Invitation, joins bool) {
+	if !c.KeepsInstance(now) {
+		return i, false
+	}
+	c.links.Each(func(s *link.Session) {
+		if host := s.Peer(); s.Juror().ID != 0 && isMadeUp(host.Identity) && s.Proven(now) {
+			i, joins = Invitation{From: host, Incarnation: host.Epoch.Incarnation, Lease: c.tenure.length}, true
+		}
+	})
+	return i, joins
+}
+
+func isMadeUp(name link.Identity) bool { return name.Epoch.Number == 0 }
 
 // Stranded reports whether a gateway should become a guest. Nobody invites it.
 // One that has just woken from a pause first has time to send a renewal.
@@ -98,17 +122,39 @@ func (c *Court) Invitations(vacancies func() []link.Peer, now clock.Time) (all [
 
 // Welcome gives the gateway a guest, in place of whoever had its address, for as long as it proves its lease.
 func (c *Court) Welcome(guest directory.Record, now clock.Time) {
+	if !c.docket.knows(link.PeerOf(guest)) { // or else the answer came late, or its link will tell
+		c.welcome(&entry{Record: guest}, now)
+	}
+}
+
+// Renamed implements link.Court. A holder that is now a guest will release its old name, and must keep its work then.
+func (c *Court) Renamed(was, is link.Peer) {
+	e := c.docket.entries[was.Name]
+	if e != nil && e.Epoch == was.Epoch && isMadeUp(is.Identity) {
+		guest := &entry{Record: e.Record, gaveUp: was.Identity}
+		guest.Name, guest.Epoch = is.Name, is.Epoch
+		c.guests.renamed = append(c.guests.renamed, guest)
+	}
+}
+
+func (c *Court) welcomeRenamed(now clock.Time) {
+	for _, guest := range c.guests.renamed {
+		if c.docket.entries[guest.Name] == nil {
+			c.welcome(guest, now)
+		}
+	}
+	c.guests.renamed = nil
+}
+
+func (c *Court) welcome(guest *entry, now clock.Time) {
 	d := &c.docket
 	for _, name := range slices.Sorted(maps.Keys(d.entries)) {
-		if e := d.entries[name]; e.Instance == guest.Instance {
-			return // the answer came late
-		} else if e.Address == guest.Address {
+		if e := d.entries[name]; e.Address == guest.Address {
 			d.show(e, false)
 		}
 	}
-	e := &entry{Record: guest}
-	d.addAbsent(e, now)
-	d.show(e, true)
+	d.addAbsent(guest, now)
+	d.show(guest, true)
 	c.passOn(now)
 }
 

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // restart starts a dead process's successor. A stage's has the same address.
@@ -94,17 +92,22 @@ func TestAStageThatOutlastsItsLeaseServesAgainAsANewInstance(t *testing.T) {
 }
 
 // It has lost most of its jury, but not the gateway that invites it.
-func TestAStageWithWorkWaitsForTheDirectoryThoughItIsInvited(t *testing.T) {
-	s := withJuries(t, 1, 3, replicas(1))
-	c := s.streaming(10)
-	s.after(10*time.Second, s.directory.outage())
-	for _, gateway := range s.liveGateways() {
-		if gateway != c.stream.gateway {
-			s.after(10*time.Second, s.block(s.at(c, 1), gateway))
+func TestAStageKeepsItsWorkThoughItIsInvited(t *testing.T) {
+	for _, paused := range []bool{false, true} {
+		s := withJuries(t, 1, 3, replicas(1))
+		c := s.streaming(10)
+		s.after(10*time.Second, s.directory.outage())
+		if paused {
+			s.freezeFor(s.at(c, 1), betweenTurns, 2500*time.Millisecond)
 		}
+		for _, gateway := range s.liveGateways() {
+			if gateway != c.stream.gateway {
+				s.after(10*time.Second, s.block(s.at(c, 1), gateway))
+			}
+		}
+		s.awaitClients()
+		s.expect(c.err == nil && s.restarts == 0 && s.count(record.Rebuilt, s.processes[1]) == 0, "measured: it has dropped its work")
 	}
-	s.awaitClients()
-	s.expect(c.err == nil && s.restarts == 0 && s.count(record.Rebuilt, s.processes[1]) == 0, "measured: it has dropped its work")
 }
 
 func TestAFleetThatHasLapsedServesAgainWithNoDirectory(t *testing.T) {
@@ -207,16 +210,21 @@ func TestAStageWhoseLeaseEndsUnannouncedIsReplaced(t *testing.T) {
 }
 
 func TestResumesKeepNoStageFromBecomingAGuest(t *testing.T) {
-	s := withJuries(t, 1, 1, replicas(1))
-	s.directory.outage()
-	s.crowd(12, 300)
-	old := s.gateway()
-	s.crash(old, betweenTurns, false, false)
-	s.restart(old)
-	s.runFor(5 * time.Second)
-	s.expect(!slices.ContainsFunc(s.processes[:3], func(p *process) bool { return !p.isLeased() }), "measured: a stage still has no lease")
-	s.awaitClients()
-	s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "measured: a stream has failed")
+	for _, paused := range []bool{false, true} {
+		s := withJuries(t, 1, 1, replicas(1))
+		s.directory.outage()
+		s.crowd(12, 300)
+		old := s.gateway()
+		s.crash(old, betweenTurns, false, false)
+		s.restart(old)
+		if paused {
+			s.freezeFor(s.processes[1], betweenTurns, 2100*time.Millisecond)
+		}
+		s.runFor(5 * time.Second)
+		s.expect(!slices.ContainsFunc(s.processes[:3], func(p *process) bool { return !p.isLeased() }), "measured: a stage still has no lease")
+		s.awaitClients()
+		s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "measured: a stream has failed")
+	}
 }
 
 func TestAGatewayThatOutlastsItsLeaseGoesOnAsAGuest(t *testing.T) {
@@ -232,12 +240,31 @@ func TestAGatewayThatOutlastsItsLeaseGoesOnAsAGuest(t *testing.T) {
 	}
 }
 
-// Its stages have lapsed with it, since it is their whole jury.
+// Its stages lapse with it, since it is their whole jury. They are still asking when it wakes.
+func TestALoneGatewayThatPausesGoesOnWithItsStreams(t *testing.T) {
+	for seed := range uint64(5) {
+		s := withJuries(t, seed, 1)
+		s.directory.outage()
+		s.runFor(3 * time.Second)
+		s.freezeFor(s.crowd(9, 200)[0].stream.gateway, betweenTurns, 3*time.Second)
+		s.awaitClients()
+		measured(t, "seed %d: a stream waited %v", seed, longestWait(s.clients))
+		s.expect(longestWait(s.clients) < 5*time.Second, "want under 5 s")
+		s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "measured: a stream has failed")
+		s.expect(!slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == record.Lost }), "measured: a stream lost its state")
+		s.expect(s.restarts == 1, "measured: %d processes started anew", s.restarts)
+		s.expect(s.finish().RedoneSteps == 0, "measured: a step ran twice")
+	}
+}
+
+// Its stages have paused with it, so only the directory can renew them.
 func TestALoneGatewayWithWorkWaitsForTheDirectory(t *testing.T) {
 	s := withJuries(t, 1, 1)
 	c := s.streaming(10)
 	s.after(15*time.Second, s.directory.outage())
-	s.freezeFor(s.gateway(), betweenTurns, 3*time.Second)
+	for _, p := range s.processes {
+		s.freezeFor(p, betweenTurns, 3*time.Second)
+	}
 	s.awaitClients()
 	s.expect(c.err == nil && s.restarts == 0, "measured: %d processes started anew, and the stream ended with %v", s.restarts, c.err)
 }
@@ -259,17 +286,15 @@ func TestAGatewayThatIsCutOffDoesNotBecomeAGuest(t *testing.T) {
 // The stage was down when the gateway last saved its view.
 func TestARestartedGatewayFindsAGuestThatItsViewLacks(t *testing.T) {
 	s := withJuries(t, 1, 3)
-	stage, old := s.processes[0], s.gateway()
+	stage, gateway := s.processes[0], s.gateway()
 	stage.drain()
 	s.runFor(5 * time.Second)
 	s.directory.outage()
 	s.await("a guest", s.restart(stage).isLeased)
-	old.die(false)
-	gateway := s.restart(old)
-	s.runFor(8 * time.Second)
-	var verdict error
-	if found := len(gateway.owner.Peers()); found < 9 {
-		verdict = fmt.Errorf("it lists %d of 9 stages", found)
+	for range 2 { // the second time, a guest has saved the view
+		gateway.die(false)
+		gateway = s.restart(gateway)
+		s.runFor(8 * time.Second)
+		s.expect(len(gateway.owner.Peers()) == 9, "measured: it lists %d of 9 stages", len(gateway.owner.Peers()))
 	}
-	known.Fails(t, "restarted-gateway-misses-guest", verdict)
 }
