@@ -81,3 +81,30 @@ This too was written before its run.
 Are requests still refused when each gateway has a machine and a tunnel to itself, as the first plan had it? Both runs so far put two behind each tunnel, and in both the refusals came from gateways that were behind. If they go on, the fault is baton's.
 
 One host has no tunnels. Fewer machines would give each gateway the same traffic, but not the slow renewals and the juries of 2,000 stages, and the first run refused only while those were at work. So this takes the first plan's 252 machines, which have no more cores than the 190, once. If they are not to be had, there is no third run.
+
+## The third run
+
+This is 84e2a07b with seed 41. Each of 84 gateways had a machine of four cores. Of 626,000 requests none failed, and no checked token was wrong. 3,255 more were refused, and one of the 40 load generators reported a wait of over 5 s.
+
+| Event | Goal, ms | Worst extra wait, ms | Longest gap at any gateway | At the median gateway | Refused |
+| --- | --: | --: | --: | --: | --: |
+| None | | 512 | 471 | 151 | 0 |
+| Five changes a second | 200 | **1,812** | 1,276 | 203 | **914** |
+| A machine loses power | 400 | **1,837** | 813 | 129 | **514** |
+| One loses most of its CPU | 400 | **6,136** | 1,149 | 150 | **734** |
+| 41 of 125 are cut off | 1,000 | **1,768** | 1,457; later 1,846 | 570 | **1,032** |
+| The directory loses its quorum | Nothing | 316 | 392 | 184 | 0 |
+| A machine freezes meanwhile | 400 | **1,344** | 544; later 710 | 175 | **61** |
+| The directory returns | Nothing | 353 | 381 | 162 | 0 |
+
+The clients' column lasts until the next event. The gateways' gaps include a token's own 80 ms, and for a fault they are those of its first 2 to 11 s.
+
+**The directory's loss now costs nothing that the calm does not.** It had no refusal and 212 moves off slow stages, in place of 121,814.
+
+**The refusals follow two starved gateways, and not the faults.** They came at a steady 35 a second from about 75 s to 161 s, whatever happened to the stages. From 70 s, the host of one gateway withheld 52 to 63% of its CPU, and it eased to 11% only at 160 s. That gateway served about 3,050 requests fewer than its neighbours in the load's ranking, and 3,194 were refused in that time. The other 61 came as a second gateway lost 72% of its CPU. The clients did not record who refused them, so the link is by time and count.
+
+The long waits between 75 and 135 s probably have the same cause. Clients saw about a second in every second of it, and that gateway's machine resent 30 times the median's segments. No gateway saw a gap near the 6 s, so those arose between a gateway and its client. A gateway that is starved refuses new work but keeps its streams, and these clients had no proxy to take a refusal elsewhere.
+
+**The zone's miss is mostly late verdicts on a few machines.** The median gateway had moved its worst streams within 0.31 s. Six lost machines were given up only after 0.6 to 0.9 s, by each gateway whose traces show them. So the cause lies in what a gateway allows for one machine: its measured delays, or the crowding that it reports. Three of the six had half their CPU withheld. The traces do not say which allowance it was. On a busy host's loopback, 24 stages never reported crowding. The two longest gaps, of 1,457 and 1,846 ms, had no late verdict and stay unexplained.
+
+So a tunnel for each gateway did not end the refusals, and the question's two answers were too few: these machines are not steady enough to show waits of 200 ms. There was no fourth run. It would need machines whose CPU is not shared.
