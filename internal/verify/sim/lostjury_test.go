@@ -10,19 +10,20 @@ import (
 func TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		gateways, killed int
-		down, apart      time.Duration
+		replicas, gateways, killed int
+		down, apart                time.Duration
 	}{
-		"the only one":         {1, 1, 200 * time.Millisecond, 0},
-		"all":                  {3, 3, 200 * time.Millisecond, 0},
-		"all, for a long time": {3, 3, 15 * time.Second, 0},
-		"two of three":         {3, 2, 200 * time.Millisecond, 0},
-		"one after another":    {3, 3, 200 * time.Millisecond, 4 * time.Second},
+		"the only one":         {6, 1, 1, 200 * time.Millisecond, 0},
+		"that of a full cell":  {20, 1, 1, 200 * time.Millisecond, 0},
+		"all":                  {6, 3, 3, 200 * time.Millisecond, 0},
+		"all, for a long time": {6, 3, 3, 15 * time.Second, 0},
+		"two of three":         {6, 3, 2, 200 * time.Millisecond, 0},
+		"one after another":    {6, 3, 3, 200 * time.Millisecond, 4 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed, back := range []func(*registry){nil, func(*registry) {}, (*registry).wipe, (*registry).startEmpty} {
-				s := withJuries(t, uint64(seed), test.gateways, replicas(6))
+				s := withJuries(t, uint64(seed), test.gateways, replicas(test.replicas))
 				heal := s.directory.outage()
 				s.runFor(3 * time.Second)
 				for i, gateway := range s.liveGateways()[:test.killed] {
