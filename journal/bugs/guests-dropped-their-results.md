@@ -17,7 +17,7 @@ No rule about a real name changed. Permits guard steps, and no gateway takes a l
 
 Three smaller rules came with it, and each has a mutant.
 
-- **Stages join a guest together.** Invitations go out eight at a time. A link with a gateway that is a guest now counts as one.
+- **Stages join a guest together.** Invitations go out eight at a time, so the first of 60 stages got the work of the rest, and 4 or 5 steps ran again. A link with a gateway that is a guest now counts as an invitation.
 - **A gateway follows a holder to its guest's name,** which it learns from the greeting. Otherwise the release of the old name would take the holder's work.
 - **The old record does not end the visit.** A directory that returns still lists it, and the first version took that for the guest's new name. Steps then ran again in nearly every run in which all gateways had restarted.
 
