@@ -98,6 +98,6 @@ var memoryMutants = []policyMutant{
 		{"stage/holder/victimsaves.go", "if c.Key().IsPrivate()", "if false"},
 	}},
 	{"stalled occupants", "TestAPromptThatIsHeldUpElsewhereGivesItsMemoryUp", []patch{
-		{"stage/holder/victims.go", "o.use >= stalled", "o.use == leaving"},
+		{"stage/holder/victims.go", "case o.use >= stalled", "case o.use == leaving"},
 	}},
 }
