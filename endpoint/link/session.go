@@ -28,6 +28,7 @@ type Session struct {
 	everUp    bool
 	attempt   uint32
 	connAt    clock.Time    // when conn was made, or lost
+	connAge   time.Duration // how long this process has been awake since then
 	brokenAt  clock.Time    // when the network last ended one
 	failures  int           // connections since a frame last arrived
 	lastStall time.Duration // for which conn was last given up

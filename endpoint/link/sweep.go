@@ -42,6 +42,7 @@ func (t *Table) advance(now clock.Time) {
 }
 
 func (t *Table) sweep(now clock.Time) {
+	last := t.sweptAt
 	t.sweptAt, t.redialAt, t.busy = now, clock.Never, false
 	for len(t.loose) > 0 && now-max(t.loose[0].since, t.awakeAt) > connectTimeout {
 		t.network.Close(t.loose[0].conn)
@@ -57,6 +58,7 @@ func (t *Table) sweep(now clock.Time) {
 	}
 	for _, s := range t.sweeping {
 		if !s.removed {
+			s.age(last, now)
 			s.sweep(now)
 		}
 	}
@@ -70,6 +72,15 @@ func (s *Session) needsSweeps() bool {
 
 // reliedOn reports whether someone may be waiting on a connection that only this side can remake.
 func (s *Session) reliedOn() bool { return s.dialer && s.users > 0 }
+
+// age adds the time since the last sweep to connAge. If each pause began that anew, a machine that stalls
+// every few seconds would never end an abandoned session.
+func (s *Session) age(last, now clock.Time) {
+	if s.connAt >= last {
+		s.connAge = 0
+	}
+	s.connAge += now - max(last, s.connAt, s.table.awakeAt)
+}
 
 func (s *Session) sweep(now clock.Time) {
 	t := s.table
@@ -85,7 +96,7 @@ func (s *Session) sweep(now clock.Time) {
 		t.remove(s, false)
 	case s.out.bytes > maxBufferedBytes:
 		t.end(s, Overflowed, now)
-	case !s.up && (unused && s.failures > 1 || !s.dialer && !s.patient && sinceConn > abandonAfter):
+	case !s.up && (unused && s.failures > 1 || !s.dialer && !s.patient && s.connAge > abandonAfter):
 		t.end(s, Abandoned, now)
 	case unused && !s.closed && now-s.usedAt > idleAfter:
 		s.Close()
