@@ -110,7 +110,10 @@ var spoilers = []struct {
 	{"survives", "a drain's cut of a stream with no cursor", func(g *sample) { g.parting.Effect, g.held.Events = gatewayDraining, nil }},
 	{"survives", "a drain's cut of a stream that cannot resume", func(g *sample) { g.parting.Effect, g.Requests[4].Resumable = gatewayDraining, false }},
 	{"five-seconds", "a long wait", func(g *sample) { g.whole.Events[0].At = at(2.9) }},
-	{"five-seconds", "a late first token", func(g *sample) { g.whole.Events[0].At = at(5.1) }},
+	{"five-seconds", "a late first token", func(g *sample) { g.kill.At, g.whole.Events[0].At = 0, at(5.1) }},
+	{"five-seconds", "a first token long after the first of two losses", func(g *sample) {
+		g.member.Effect, g.member.At, g.whole.Events[0].At = covered, at(6), at(6.1)
+	}},
 	{"five-seconds", "a wait that outlasts its outage", func(g *sample) { g.blackout.Until = at(123) }},
 	{"refusals", "no cause", func(g *sample) { g.blackout.Effect = covered }},
 	{"refusals", "429 in an outage", func(g *sample) { g.refused.Status, g.refused.Events[0].Code = 429, "overloaded" }},
@@ -153,6 +156,14 @@ func TestEveryPromiseCanBreak(t *testing.T) {
 		if !shown[p.name] {
 			t.Errorf("nothing shows that %s can break", p.name)
 		}
+	}
+}
+
+func TestALossIsNotChargedWithAPromptsWaitBeforeIt(t *testing.T) {
+	g := goodRecord()
+	g.whole.Events[0].At = g.kill.At + at(4.9)
+	if v := judge(&g.Record)["five-seconds"]; v.Broken > 0 {
+		t.Error(v.Evidence)
 	}
 }
 

@@ -44,10 +44,12 @@ func fiveSeconds(rec *Record, v *Verdict) {
 			length -= rec.excused(a.Gateway, w.from, w.to, outage, larger, gatewayFrozen, gatewayCutOff)
 			if w.first {
 				// No time is promised for a prompt, only that a loss adds at most 5 s to it.
-				if !rec.any(a.Gateway, w.from, w.to, covered, planned) {
-					continue
+				// A loss cannot have added the time before it struck.
+				var sinceLoss time.Duration
+				for _, f := range rec.during(a.Gateway, w.from, w.to, covered, planned) {
+					sinceLoss = max(sinceLoss, w.to-f.At)
 				}
-				length -= r.PromptTime
+				length = min(length-r.PromptTime, sinceLoss)
 			}
 			if length > longest {
 				worst, longest = w, length
