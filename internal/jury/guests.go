@@ -102,7 +102,17 @@ func isMadeUp(name link.Identity) bool { return name.Epoch.Number == 0 }
 // Stranded reports whether a gateway should become a guest. Nobody invites it.
 // One that has just woken from a pause first has time to send a renewal.
 func (c *Court) Stranded(now clock.Time) bool {
-	return c.tenure != nil && c.lapseSeenAt >= c.tenure.Until() && now-c.lapseSeenAt > c.askEvery()
+	lapsed := c.tenure != nil && c.lapseSeenAt >= c.tenure.Until() && now-c.lapseSeenAt > c.askEvery()
+	return lapsed && !c.juryIsOnlyLate(now)
+}
+
+// juryIsOnlyLate reports whether most jurors still vouch, as in a fleet that is short of CPU. They will renew the lease
+// once that ends. A new instance would remake all its links, and so make the other gateways' juries late too.
+func (c *Court) juryIsOnlyLate(now clock.Time) bool {
+	isSilent := func(id uint64) bool { return c.contacts[id] == nil || now-c.contacts[id].vouchedAt > c.tenure.length }
+	return c.mayAsk(now) && !slices.ContainsFunc(c.tenure.juries(), func(j Jury) bool {
+		return len(slices.DeleteFunc(slices.Clone(j.Jurors), isSilent)) < majority(j.Jurors)
+	})
 }
 
 // Invitations takes the lost holders in turn, if the gateway serves without the directory.

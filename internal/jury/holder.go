@@ -26,6 +26,7 @@ type contact struct {
 	// These are the times of the latest ask for a voucher, and of the latest ask of either kind that it has answered.
 	asked, answered clock.Time
 	owesSince       clock.Time // the time of the first ask for a voucher since its last answer
+	vouchedAt       clock.Time // when its latest voucher arrived
 }
 
 func (j *contact) owes() bool { return j.answered < j.asked }
@@ -134,6 +135,9 @@ func (c *Court) takeVoucher(id uint64, a ask, now clock.Time) {
 		return
 	}
 	juror.answered = max(juror.answered, a.at)
+	if a.key != 0 {
+		juror.vouchedAt = now
+	}
 	if a.key == 0 {
 		c.rollCall.quiet = 0
 		c.endRollCallIfAnswered(now)

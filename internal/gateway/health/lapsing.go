@@ -2,6 +2,7 @@ package health
 
 import (
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/internal/sys/clock"
 )
@@ -22,4 +23,19 @@ func (d *Detector) EveryStageIsLeased(now clock.Time) bool {
 		all = slices.ContainsFunc(stage, proves) && all
 	}
 	return all
+}
+
+// FleetIsBehind reports whether round trips have lately queued for over a permit with most holders, and still do with
+// some. It goes by those that prove a lease, since the others' figures may be old.
+func (d *Detector) FleetIsBehind(now clock.Time) bool {
+	var longest time.Duration
+	usual, _ := d.median(d.holders, func(h *Holder) (time.Duration, bool) {
+		s := h.Link.Session()
+		if s == nil || s.Unproven(now) >= 0 {
+			return 0, false
+		}
+		longest = max(longest, s.Queueing())
+		return s.Margin() - s.Quickest(), true
+	})
+	return min(usual, longest) > d.config.Permit
 }

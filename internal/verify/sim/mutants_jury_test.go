@@ -113,6 +113,15 @@ var juryMutants = []policyMutant{
 	{"a gateway with no lease becomes a guest", "TestAFleetThatHasLapsedServesAgainWithNoDirectory", []patch{
 		{"jury/guests.go", "> c.askEvery()", "> RideOut"},
 	}},
+	{"but not while its jury is only late", "TestGatewaysWaitForJuriesThatAreOnlyLate", []patch{
+		{"jury/guests.go", " && !c.juryIsOnlyLate(now)", ""},
+	}},
+	{"nor while the fleet is behind", "TestAGatewayThatPausesWaitsWhileTheFleetIsBehind", []patch{
+		{"gateway/steer/stake.go", "!s.health.FleetIsBehind(now)", "true"},
+	}},
+	{"which ends with its queues", "TestAGatewayBecomesAGuestOnceTheFleetHasCaughtUp", []patch{
+		{"gateway/health/lapsing.go", "min(usual, longest)", "usual"},
+	}},
 	{"it takes its streams along", "TestAGatewayThatOutlastsItsLeaseGoesOnAsAGuest", []patch{
 		{"gateway/steer/stake.go", "if s.health", "if false && s.health"},
 	}},
