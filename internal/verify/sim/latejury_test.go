@@ -32,6 +32,7 @@ func TestGatewaysWaitForJuriesThatAreOnlyLate(t *testing.T) {
 			p.readsLateBy = time.Second
 		}
 		s.await("a lapse", func() bool { return !s.gateway().isLeased() })
+		s.runFor(10 * time.Second)
 		s.expectNoNewInstance()
 	}
 }
