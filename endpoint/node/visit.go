@@ -39,11 +39,12 @@ func (n *Node) Visit(name string, meta []byte, invitation jury.Invitation) (gues
 
 func (n *Node) joinGuest(now clock.Time) {
 	if invitation, joins := n.court.JoinsGuest(now); joins && n.stays() {
-		n.beginVisit(n.name, n.meta(), invitation, now)
+		n.beginVisit(n.name, n.config.Meta, invitation, now)
 	}
 }
 
-func (n *Node) stays() bool { return !n.leaving && n.announced == nil }
+// stays also holds for a node that drains, while it needs a lease to finish its work or hand it over.
+func (n *Node) stays() bool { return !n.leaving && (n.announced == nil || n.config.Load() > 0) }
 
 func (n *Node) beginVisit(name string, meta []byte, invitation jury.Invitation, now clock.Time) {
 	if n.lease != nil {
@@ -52,6 +53,9 @@ func (n *Node) beginVisit(name string, meta []byte, invitation jury.Invitation, 
 	if n.lease = nil; n.links.Identity().Name != "" && !n.court.KeepsInstance(now) {
 		n.stopInstance(now)
 		n.startInstance()
+	}
+	if n.announced != nil {
+		meta = n.announced(meta)
 	}
 	as := n.court.Visit(name, invitation, now)
 	n.name, n.guest = as.Name, directory.Record{Name: as.Name, Epoch: as.Epoch, Address: n.address, Instance: n.links.Instance(), Meta: meta}

@@ -35,6 +35,10 @@ In the simulator, with six streams and no directory. Each cell covers 18 runs: 1
 
 No step ran again in 720 more runs, in most of which the directory returned in mid-stream: whole, wiped or empty. Of 3,000 seeds with `MODE=juries`, 116 reached the new path.
 
+## A process that drains
+
+It never became a guest, since it was about to leave. But it needs a lease to finish its work. A gateway that was drained just after a pause failed its streams after 29 s, and a stage that drained with no jury had steps run again. One that has work may now become a guest.
+
 ## Two gaps in finding guests
 
 - A gateway's saved view had only the stages that were listed. It now also has the last address of each name that is vacant, so a restarted gateway invites whoever is there.

@@ -69,8 +69,9 @@ func (p *process) invite(invitation jury.Invitation) {
 // visit reports whether the process is a guest.
 func (p *process) visit(invitation jury.Invitation, now clock.Time) bool {
 	mayStartAnew := p.machine.(interface{ MayStartAnew(clock.Time) bool }).MayStartAnew
-	if p.draining || !p.court.MayVisit(mayStartAnew, now) {
-		return !p.draining && p.court.Guest() != nil
+	stays := !p.retired && (!p.draining || p.holder.Live() > 0)
+	if !stays || !p.court.MayVisit(mayStartAnew, now) {
+		return stays && p.court.Guest() != nil
 	}
 	if p.court.KeepsInstance(now) {
 		p.giveUp(p.lease)

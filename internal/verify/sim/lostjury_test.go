@@ -45,3 +45,19 @@ func TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep(t *testing.T) {
 		})
 	}
 }
+
+func TestAStageThatDrainsWithNoJuryHandsItsWorkOver(t *testing.T) {
+	for stage := range 3 {
+		s := withJuries(t, 1, 1)
+		s.directory.outage()
+		for range 6 {
+			s.resumable(400)
+		}
+		leaving, old := s.at(s.clients[0], stage), s.gateway()
+		s.crash(old, betweenTurns, false, false)
+		s.restart(old)
+		s.after(time.Second, leaving.drain)
+		s.verdict()
+		s.expect(leaving.dead && s.stepsAgain() == 0, "measured: stage %d has left: %v, and %d steps ran again", stage, leaving.dead, s.stepsAgain())
+	}
+}
