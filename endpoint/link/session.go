@@ -28,6 +28,7 @@ type Session struct {
 	everUp    bool
 	attempt   uint32
 	connAt    clock.Time    // when conn was made, or lost
+	connAge   time.Duration // how long this process has been awake since then
 	brokenAt  clock.Time    // when the network last ended one
 	failures  int           // connections since a frame last arrived
 	lastStall time.Duration // for which conn was last given up
@@ -163,6 +164,9 @@ func (s *Session) HungUp() bool { return s.brokenAt >= s.heardAt }
 
 // Connecting reports whether the first connection is yet to be made, or another is likely to be.
 func (s *Session) Connecting() bool { return !s.everUp || !s.up && s.failures <= hopefulDials }
+
+// Reconnecting reports whether the network has ended a connection that worked, and another is likely to be made.
+func (s *Session) Reconnecting() bool { return s.everUp && s.HungUp() && s.Connecting() }
 
 // Unreachable reports whether so many dials in a row have failed that nobody seems to listen.
 func (s *Session) Unreachable() bool { return !s.Connected() && s.hopeless() }

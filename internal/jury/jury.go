@@ -5,14 +5,15 @@
 // The rules, which internal/verify/jurymodel checks under the same numbers:
 //
 //  1. Each heartbeat has a key and names a jury. A juror is a process, and needs no lease.
-//  2. Vouchers from most of the jury extend a running lease by one lease from the asking, for up to [RideOut]
-//     after the last renewal. A holder whose lease has lapsed keeps its state, and waits for the directory.
+//  2. Vouchers from most of the jury extend a lease by one lease from the asking, for up to [RideOut] after
+//     the last renewal. A holder whose lease has lapsed keeps its state, and goes on asking unless it has paused.
 //  3. The reaper marks a silent holder's name. A juror whose vouchers for that key have run out acknowledges
 //     the mark, and never vouches for the key again. The name is free once no majority is left.
 //  4. A holder whose lease runs takes a new key to change its jury, or to clear a mark. Until it knows the
 //     outcome, it sends no renewal and needs most of both juries.
 //  5. A gateway that has proof of another's exit acknowledges in its place, one lease later.
 //  6. A process whose name is reserved, or that has no directory, serves under a guest's name meanwhile.
+//     If its lease has lapsed it starts anew for that, unless it is a stage that has not paused.
 //  7. If the directory has forgotten a holder whose lease runs, that holder claims its name again, and keeps its work.
 //     If members that all started empty have given the name away, it claims a guest's.
 //  8. A directory that knows that it has forgotten is closed to other claims, until every juror has reported

@@ -28,7 +28,7 @@ func TestTheChoiceOfVictims(t *testing.T) {
 		"not the oldest of several":  {2 * patience, []occupant{at(1, 10, served), at(2, 10, starting)}, nil},
 	} {
 		var got []time.Duration
-		for _, victim := range chooseVictims(shortfall{seniority{born: 5}, 10, c.waited}, c.occupants) {
+		for _, victim := range chooseVictims(shortfall{seniority: seniority{born: 5}, bytes: 10, waited: c.waited}, c.occupants) {
 			got = append(got, victim.born)
 		}
 		if !slices.Equal(got, c.want) {

@@ -47,6 +47,7 @@ func (p *process) recall(now clock.Time) {
 	if records := last.court.Listed(); len(records) > 0 {
 		incarnation := records[0].Epoch.Incarnation
 		p.court.Recall(slices.DeleteFunc(records, func(r directory.Record) bool { return r.Name == p.name }), now)
+		p.owner.RecallVacated(last.owner.Vacated())
 		p.visit(jury.Invitation{Incarnation: incarnation, Lease: p.world.lease}, now)
 	}
 }
@@ -71,7 +72,11 @@ func (p *process) visit(invitation jury.Invitation, now clock.Time) bool {
 	if p.draining || !p.court.MayVisit(mayStartAnew, now) {
 		return !p.draining && p.court.Guest() != nil
 	}
-	if p.links.Identity().Name != "" {
+	if p.court.KeepsInstance(now) {
+		p.giveUp(p.lease)
+		p.lease, p.rejoining = nil, true
+		p.later(0, func(clock.Time) { p.claim(p.name) })
+	} else if p.links.Identity().Name != "" {
 		p.startAgain(now)
 	}
 	as := p.court.Visit(p.name, invitation, now)

@@ -41,8 +41,26 @@ var juryMutants = []policyMutant{
 	{"vouchers count from the asking", "TestNoNameIsFreedWhileAVoucherRuns", []patch{
 		{"jury/tenure.go", "max(p.vouched[seat], askedAt)", "now"},
 	}},
-	{"vouchers extend only a running lease", "TestAPausePastTheLeaseIsFencedWithNoDirectory", []patch{
-		{"jury/tenure.go", "now >= t.end || end <= t.end", "t.ended || end <= t.end"},
+	{"no voucher counts after a pause", "TestAPausePastTheLeaseIsFencedWithNoDirectory", []patch{
+		{"jury/holder.go", "c.mayAsk(now) && c.tenure.takeVoucher", "c.tenure.takeVoucher"},
+	}},
+	{"asking on through a lapse", "TestAStallOfAllGatewaysWithNoDirectoryRedoesNoStep", []patch{
+		{"jury/holder.go", "c.askingUntil = now + 2*c.askEvery()", ""},
+	}},
+	{"a stage outlasts its jury", "TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep", []patch{
+		{"jury/guests.go", "return isStage && ", "return false && isStage && "},
+	}},
+	{"but not its own pause", "TestAStageThatOutlastsItsLeaseServesAgainAsANewInstance", []patch{
+		{"jury/guests.go", " && now < c.askingUntil", ""},
+	}},
+	{"stages join a guest together", "TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep", []patch{
+		{"jury/guests.go", "isMadeUp(host.Identity)", "false"},
+	}},
+	{"following a holder to its guest's name", "TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep", []patch{
+		{"jury/court.go", "c.welcomeRenamed(now)", ""},
+	}},
+	{"a guest outlasts its old record", "TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep", []patch{
+		{"jury/guests.go", ", gaveUp: was.Identity", ""},
 	}},
 	{"the ride-out time", "TestAJuryExtendsALeaseForSixHoursAndNoLonger", []patch{
 		{"jury/tenure.go", "clock.Shorten(RideOut)", "RideOut"},
@@ -89,7 +107,7 @@ var juryMutants = []policyMutant{
 	{"a guest's pause is fenced", "TestAStageThatOutlastsItsLeaseServesAgainAsANewInstance", []patch{
 		{"jury/guests.go", "t == nil || !c.links.Leased(now)", "t == nil"},
 	}},
-	{"no guest drops work", "TestAStageWithWorkWaitsForTheDirectoryThoughItIsInvited", []patch{
+	{"no guest drops work", "TestAStageKeepsItsWorkThoughItIsInvited", []patch{
 		{"jury/guests.go", " && mayStartAnew(now)", ""},
 	}},
 	{"a gateway with no lease becomes a guest", "TestAFleetThatHasLapsedServesAgainWithNoDirectory", []patch{
@@ -112,6 +130,12 @@ var juryMutants = []policyMutant{
 	}},
 	{"remembering where stages were", "TestAStageThatLeftBeforeTheOutageIsFoundAgain", []patch{
 		{"gateway/steer/view.go", "v.noteVacancy(l)", ""},
+	}},
+	{"also across a restart", "TestARestartedGatewayFindsAGuestThatItsViewLacks", []patch{
+		{"gateway/steer/vacancies.go", "s.view.vacate(lost)", "_ = lost"},
+	}},
+	{"a resume from guests goes to its last owner's cell", "TestAResumeFindsTheGuestsOfAnotherCell", []patch{
+		{"gateway/steer/bids.go", "where.Series()); last != nil", "where.Series()); false"},
 	}},
 	{"inviting in turn", "TestAStageThatLeftBeforeTheOutageIsFoundAgain", []patch{
 		{"jury/guests.go", "p.Address > c.guests.lastInvited", "true"},

@@ -195,6 +195,9 @@ func (p *process) Record(e record.Event) {
 	if e.Kind == record.Began && p.owner.Cell() > 0 {
 		w.cellOf[e.Generation] = p.owner.Cell()
 	}
+	if e.Kind == record.Dropped {
+		w.droppedAt = w.now
+	}
 	if !w.unchecked {
 		p.record.Record(e)
 	}
@@ -262,6 +265,9 @@ func (p *process) settle() {
 	now := p.clock()
 	p.links.Tick(now)
 	p.court.Tick(now)
+	if invitation, joins := p.court.JoinsGuest(now); joins {
+		p.visit(invitation, now)
+	}
 	if p.lease != nil && p.lease.tenure.Until() != p.leaseEnd {
 		p.setLeaseEnd(p.lease.tenure.Until(), now)
 		if since, _ := p.lease.tenure.OnJury(now); since > 0 {
