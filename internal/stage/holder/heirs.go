@@ -22,6 +22,18 @@ func (h *Holder) keepInherited(o *owner, now clock.Time) {
 	}
 }
 
+// keptForReturn returns the binding with such results for a resume that has been preempted since, or nil. That names no earlier generation.
+func (h *Holder) keptForReturn(m *wire.Bind) *binding {
+	if !m.Returns || !m.Resumes || m.Role != wire.Current {
+		return nil
+	}
+	b := h.furthest(&wire.Bind{Generation: m.Generation, Tag: m.Tag, Seen: m.Seen, Newest: true})
+	if b == nil || b.owner != nil || b.acceptedAt != m.AcceptedAt || b.begun() <= max(m.Limit, b.found) {
+		return nil
+	}
+	return b
+}
+
 // resultsAhead returns an earlier binding of the stream with the results of steps that a spare is about to run, or nil.
 // It may be a copy, as the binding that ran them is after a handover.
 func (h *Holder) resultsAhead(spare *binding, m *wire.Activate) *binding {
@@ -38,7 +50,7 @@ func (h *Holder) resultsAhead(spare *binding, m *wire.Activate) *binding {
 // inheritResults returns the binding that is to be activated: the spare, or one with more results that has taken its place.
 // That one goes on from the spare's cursor, so all that the spare has told its owner and its source stays true.
 func (h *Holder) inheritResults(spare *binding, m *wire.Activate, now clock.Time) *binding {
-	if m.Earlier == 0 {
+	if returns := m.Waited > 0 && spare.acceptedAt != 0; m.Earlier == 0 && !returns {
 		return spare
 	}
 	b := h.resultsAhead(spare, m)

@@ -24,7 +24,7 @@ func (h *Holder) earlierSelf(m *wire.Bind) *binding {
 	b := h.furthest(m)
 	switch {
 	case b == nil:
-		return nil
+		return h.keptForReturn(m)
 	case m.Role == wire.Current:
 		return b
 	case m.Role != wire.Copying || b.stateless:

@@ -156,7 +156,7 @@ func cutOff(w *world, victim *process) func() {
 	)
 	out, in, resets := w.chance(0.75), w.chance(0.75), w.chance(0.2)
 	w.say("the cut is outward: %v, inward: %v, with resets: %v", out || !in, in, resets)
-	return w.network.partition(&cut{resets: resets, victim: w.soleVictim(victim), blocks: func(from, to *process) bool {
+	return w.network.partition(&cut{resets: resets, ofStage: victim.holder != nil, victim: w.soleVictim(victim), blocks: func(from, to *process) bool {
 		return (out || !in) && from == victim && others(to) || in && to == victim && others(from)
 	}})
 }
@@ -164,7 +164,7 @@ func cutOff(w *world, victim *process) func() {
 // isolate cuts the victim from every other process and from the directory.
 func isolate(w *world, victim *process) func() {
 	reconnect := loseDirectory(w, victim)
-	heal := w.network.partition(&cut{blocks: around(victim), victim: w.soleVictim(victim)})
+	heal := w.network.partition(&cut{blocks: around(victim), ofStage: victim.holder != nil, victim: w.soleVictim(victim)})
 	return func() { reconnect(); heal() }
 }
 

@@ -41,7 +41,7 @@ func (c *cut) parts(a, b *process) bool { return c.blocks(a, b) || c.blocks(b, a
 // unplugs reports whether a cut keeps a gateway from every stage, so that it can blame none of them.
 func (w *world) unplugs(c *cut, gateway *process) bool {
 	reached := func(p *process) bool { return p.holder != nil && !c.parts(p, gateway) }
-	return gateway.owner != nil && !slices.ContainsFunc(w.processes, reached)
+	return gateway.owner != nil && !c.ofStage && !slices.ContainsFunc(w.processes, reached)
 }
 
 // reportLapses tells the checker when stages had lost their leases. They were fenced then, however well they were.

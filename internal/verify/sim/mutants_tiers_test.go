@@ -10,6 +10,9 @@ var tiersMutants = []policyMutant{
 	{"a stalled stream makes way for results", "TestBatchResultsDoNotHoldAnOnlyReplicaWhoseDrainHasTimedOut", []patch{
 		{"stage/holder/victims.go", "case s.holdsUpSource &&", "case false &&"},
 	}},
+	{"a return takes kept results over", "TestAPreemptedResumeReturnsToTheResultThatItsHolderKept", []patch{
+		{"stage/holder/reuse.go", "h.keptForReturn(m)", "nil"},
+	}},
 	{"a pause ends a slice", "TestAPausedPromptStopsInTheMiddleOfASlice", []patch{
 		{"stage/holder/verbs.go", "b.computable()-position", "b.in.Cursor-position"},
 	}},

@@ -25,6 +25,8 @@ type network struct {
 
 // cut blocks traffic in one direction. A firewall that resets also breaks connections and dials.
 type cut struct {
+	// ofStage means that it was aimed at a stage, which may be a gateway's only one.
+	ofStage bool
 	span
 	blocks func(from, to *process) bool
 	resets bool

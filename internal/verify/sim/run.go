@@ -345,7 +345,11 @@ func (w *world) awaitZeroState() {
 		case p.owner != nil:
 			return p.owner.Live()+p.owner.Relay.Live() > 0
 		}
-		return (!p.holder.Empty() && !p.movesCache() || p.engine.open > 0) && w.now >= freeBy[p]
+		if w.now < freeBy[p] { // what the call uses may stay, but for no generation
+			stats := p.holder.Stats()
+			return stats.Live+stats.Spares > 0
+		}
+		return !p.holder.Empty() && !p.movesCache() || p.engine.open > 0
 	}
 	w.runUntil(freeLimit, func() bool { return !slices.ContainsFunc(w.processes, holds) })
 	if slices.ContainsFunc(w.processes, (*process).hung) { // on an input that was on its way when the last client left

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -249,4 +251,27 @@ func TestUnsentBatchOutputsBlockNoStandardRequest(t *testing.T) {
 	s.verdict()
 	measured(t, "the standard request ended with %v after %v", chat.err, chat.endedAt-began)
 	s.expect(chat.err == nil && job.err == nil, "the batch request ended with %v", job.err)
+}
+
+// The resume gives its holder up before that has delivered its result. The peer is full, so it is preempted there, and goes back.
+func TestAPreemptedResumeReturnsToTheResultThatItsHolderKept(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, roomFor(1, 400), oneStage, replicas(2))
+	s.runFor(3 * time.Second)
+	c := s.ofTier(wire.Batch, 300, 20)
+	first := s.at(c, 0)
+	other := s.ofTier(wire.Batch, 300, 100)
+	s.expect(s.at(other, 0) != first, "both streams have one holder")
+	s.hangUpInAStep(c)
+	s.runFor(50 * time.Millisecond)
+	c.connect()
+	s.next(record.Reused, 0)
+	heal := s.block(s.at(other, 0), s.gateway()) // so that the search goes on, and the result stays
+	s.gateway().turn(func(clock.Time) { s.gateway().owner.Revoke(s.peerOf(first), "it stopped answering") })
+	s.next(record.Lost, 0)
+	heal()
+	s.await("the preemption", func() bool { return c.done || c.stream.generation.PreemptedAt().Holders != nil })
+	s.expect(!c.done, "it was never preempted")
+	redone := s.finish().RedoneSteps
+	s.expect(redone == 0, "measured: %d steps were redone", redone)
 }
