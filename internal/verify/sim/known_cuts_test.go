@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/verify/known"
+)
+
+// The gateway still hears its own cell's stages, so it gives the other cell's up. Their links come back last.
+func TestKnownAResumeAtAMuteGatewayRedoesAStep(t *testing.T) {
+	s := newCells(t)
+	gateway, own := s.gatewaysOf(2)[0], s.stagesOf(2)
+	s.streamingVia(gateway, 800)
+	c := s.streamingVia(s.gatewaysOf(1)[0], 400)
+	s.hangUpInAStep(c)
+	s.runFor(20 * time.Millisecond)
+	for _, p := range s.gatewaysOf(1) {
+		s.crash(p, betweenTurns, false, false)
+	}
+	mute := func(d time.Duration, stages []*process) {
+		s.after(d, s.network.partition(&cut{blocks: func(from, to *process) bool { return from == gateway && slices.Contains(stages, to) }}))
+	}
+	mute(4*time.Second, own)
+	mute(4100*time.Millisecond, s.stagesWhere(func(p *process) bool { return !slices.Contains(own, p) }))
+	c.via = gateway
+	c.connect()
+	s.awaitClients()
+	s.expect(c.err == nil && len(s.problems) == 0, "it ended with %v: %q", c.err, s.problems)
+	known.Fails(t, "mute-gateway-redoes-step", atMost("steps that ran again", s.stepsAgain(), 0))
+}
