@@ -7,6 +7,7 @@ Seeds from 5,000,000 up were run in every mode of the simulator, and each failur
 | Seed | What happened | Fix |
 | --- | --- | --- |
 | 5233649, tiers | A stream was cut while its first step ran at a stage. With an empty log it seemed to have no results, so it was freed, and its resume ran that step again | A step under way counts as a result |
+| 22460, tiers, on 3c1f2e6c | A resume gave up a holder that kept a result for it, was preempted, and went back there. It named no earlier generation any more, and ran that step again | A return takes over what its own stream left |
 | 5281034, tiers | A request waited at one stage for the room of batch outputs, which waited at the next for that request's room. Only claims with no input were lent, and it had a cached prefix | After 5 s, a stalled stream of any tier makes way for an earlier stage's results. That also ended `timed-out-drain-holds-successor` |
 | 727157, tiers | An heir computed the one chunk that it had room for as a spare. Having state, it then never moved to an empty peer. It lacked the last block of a dead gateway's log, since logs are freed in whole blocks | That one chunk does not keep it from moving |
 | 5060641, tiers | An inexact model's only stage keeps each note twice, and admission counted it once. The answer outgrew the stage, and stalled | Both are counted |
@@ -21,6 +22,7 @@ Seeds from 5,000,000 up were run in every mode of the simulator, and each failur
 | 5001796, tiers | An heir was resumed and then preempted in the middle of a rebuild, whose rest was counted as redone steps | Only an heir that had not begun was excused. Now each is, for what it lacked |
 | 5201237 | A later stage had found the prompt stored, and a lost holder had never told how far it got. The gateway took its heir's positions for new ones | So does the checker, in that case |
 | 5040153, troubled zones | Two cuts overlapped. Each was shorter than a permit, and together they lasted 190 ms | They count as one |
+| 5335452 | A fleet's only stage was isolated, which was taken for a cut of its gateways | A cut says whether it was aimed at a stage |
 | 5022581, 5093321 | A stage heard of a stream's end seconds after the last fault had healed | Its 30 s count from then |
 | 5209650 | A last stage halted with no heir, and a client then lost its last token on the way | The count of redone steps is not held to 0 in such a run. The checker still judges each |
 | 5203599, tiers | Batch work waited for minutes, and ticks used up the limit on events | The limit grows with the time that such a run gets |
@@ -36,5 +38,7 @@ The simulator now tells these from the record, in `excuses.go`, so that they do 
 | 5273025 | `hung-call-holds-bystanders`, with two hangs from two copies of one bad request | As for two bad requests |
 
 ## Not fixed
+
+Seed 5330295 of `MODE=cells` is `mute-gateway-redoes-step`. A gateway could send nothing for 4 s. It still heard its own stages, and so blamed those of another cell, which had a resume's results. Counting only acknowledged frames as contact might end that. It would change every verdict, and was not tried.
 
 Seeds 5220011 and 5250012 of `MODE='long histories'` each had a moment at which one more loss would have cost a stream a long rebuild: 6.2 s and 4.6 s.
