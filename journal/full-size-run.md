@@ -64,6 +64,10 @@ This is 4f6cc067 with seed 23, on newly lent machines of the same sizes. **It wa
 | A machine freezes meanwhile | 2,423 | 1,231 | 66,000 |
 | The directory returns | 13,801 | 3,666 | 60,000 |
 
+The probable cause is not proven. The hosts withheld 3 to 35% of the CPU of the gateways' machines, with a median of 14%. In the first run, two were sampled, and had lost 1 to 2%.
+
+So the run answers half of its question. Moves for slowness at the directory's loss fell from 121,814 to about 5,500. It cannot say whether the refusals end with them.
+
 ## A second look at the 1.4 s
 
 "The jury was asked and did not answer" would be a fact in place of that threshold. It was not built: a holder asks a bare majority, so one dead juror leaves a round unanswered while the lease is in no danger. The threshold was tried in 120 simulated outages, with renewals 0 to 600 ms slow, and up to two jurors frozen at the same moment. No stream moved, where the earlier threshold made 650 moves.
