@@ -91,7 +91,8 @@ func (f *File) Run(ctx context.Context, do func(event func(now clock.Time)) bool
 	})
 }
 
-// onDisk is for the goroutine that writes. It makes a call that may wait for the disk, on a thread that has no connections.
+// onDisk is for the goroutine that writes. It makes a call that waits for the disk, on a thread that has no connections.
+// That costs several switches of thread, in which the stage does nothing, so a write to the page cache does without it.
 func (f *File) onDisk(call func()) {
 	done := make(chan struct{})
 	f.calls <- func() {
@@ -141,7 +142,7 @@ func (f *File) Write(transfers []store.Transfer, done func(now clock.Time)) {
 			t := &transfers[i]
 			t.Err = refusal
 			if refusal == nil {
-				f.onDisk(func() { _, t.Err = f.file.WriteAt(t.Bytes, t.Offset) })
+				_, t.Err = f.file.WriteAt(t.Bytes, t.Offset)
 			}
 			f.dirty += len(t.Bytes)
 			f.writes.count(len(t.Bytes))
