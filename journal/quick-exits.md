@@ -49,3 +49,14 @@ In `large-stages`, a kill costs either about 40 ms or about 200, which is what a
 An earlier count had made two threads look far worse. It compared the close with the time at which the parent saw the exit, and with two threads that often came after a millisecond too.
 
 A kill does not end a wait for the disk, so the store's writer could be last by any margin. It now has a thread of its own, with no connections. No gain from that alone was shown: two of three kills were still seen late, on a disturbed host.
+
+## What that thread cost
+
+A step took more CPU than in 4184008. Profiles of `real-speed` with 16 stages and 500 streams, on three cores of a busy host, put most of the difference in the stages' kernel time. Every write of the store went to its own thread and back. Now only the calls that wait for the disk do: write-back, and freeing space.
+
+| | 4184008 | Every write | Only those calls |
+| --- | --: | --: | --: |
+| Stages' context switches in 4 s, one run | 17,520 | 44,823 | 20,830 |
+| CPU for a step, µs: mean and range of five runs in turn | 30.0 (28.0 to 30.7) | 31.9 (30.7 to 35.3) | 30.7 (29.3 to 32.5) |
+
+What is left is spread thinly, over the gateway's policy, the holder and the runtime. A write to the page cache can still wait for a disk that is far behind, and a kill may then be seen as late as a freeze.

@@ -58,6 +58,24 @@ func TestTheFileLeavesRoomOnItsDisk(t *testing.T) {
 	}
 }
 
+func TestASmallWriteDoesNotChangeThreads(t *testing.T) {
+	file, err := os.CreateTemp(t.TempDir(), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		f := newFile(file, func(*os.File) (usage, error) { return usage{size: 10 * mebibyte, free: 10 * mebibyte}, nil })
+		defer f.Close()
+		f.Run(t.Context(), func(func(clock.Time)) bool { return true })
+		f.calls <- func() { <-t.Context().Done() } // keeps the other thread busy
+		f.Write([]store.Transfer{{Bytes: []byte("state")}}, nil)
+		synctest.Wait()
+		if written, err := os.ReadFile(file.Name()); string(written) != "state" {
+			t.Errorf("the file has %q (%v)", written, err)
+		}
+	})
+}
+
 func TestOnlyAFileThatTakesSpaceWatchesItsDisk(t *testing.T) {
 	file, err := os.CreateTemp(t.TempDir(), "")
 	if err != nil {
