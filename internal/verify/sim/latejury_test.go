@@ -26,7 +26,7 @@ func (s *script) expectNoNewInstance() {
 func TestGatewaysWaitForJuriesThatAreOnlyLate(t *testing.T) {
 	for seed := range uint64(5) {
 		s := withJuries(t, seed, 5)
-		s.fallBehind(500*time.Millisecond)
+		s.fallBehind(500 * time.Millisecond)
 		s.runFor(3 * time.Second)
 		for _, p := range s.processes {
 			p.readsLateBy = time.Second
@@ -42,7 +42,7 @@ func TestAGatewayThatPausesWaitsWhileTheFleetIsBehind(t *testing.T) {
 	for seed := range uint64(5) {
 		s := withJuries(t, seed, 5)
 		gateway := s.crowd(9, 400)[0].stream.gateway
-		s.fallBehind(150*time.Millisecond)
+		s.fallBehind(150 * time.Millisecond)
 		s.runFor(2 * time.Second)
 		s.freezeFor(gateway, betweenTurns, 2500*time.Millisecond)
 		s.expectNoNewInstance()
@@ -54,7 +54,7 @@ func TestAGatewayBecomesAGuestOnceTheFleetHasCaughtUp(t *testing.T) {
 		s := withJuries(t, seed, 5)
 		gateway := s.crowd(9, 400)[0].stream.gateway
 		s.directory.outage()
-		s.fallBehind(150*time.Millisecond)
+		s.fallBehind(150 * time.Millisecond)
 		s.runFor(2 * time.Second)
 		s.freezeFor(gateway, betweenTurns, 2500*time.Millisecond)
 		s.runFor(8 * time.Second)
