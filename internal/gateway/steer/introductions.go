@@ -36,7 +36,7 @@ type briefing struct {
 }
 
 func (i *introductions) noteViewed(change directory.Change) {
-	if !change.Gone && wire.MayFollow(change.Epoch, i.viewed) {
+	if !change.Gone && !wire.Ungranted(change.Epoch) && wire.MayFollow(change.Epoch, i.viewed) {
 		i.viewed = change.Epoch
 	}
 }
@@ -150,6 +150,9 @@ func (s *Gateway) dropHearsay(now clock.Time) {
 			return false
 		}
 		s.unlist(hearsayName(stage))
+		if p := s.scope.Find(stage.Name); !unwanted && l.names == 0 && p != nil && p.Record.Instance == stage.Instance {
+			s.list(p.Record, p.Info, now) // it is of another cell, but may have work
+		}
 		return true
 	})
 	if len(i.hearsay) < before {

@@ -137,6 +137,9 @@ var juryMutants = []policyMutant{
 	{"a resume from guests goes to its last owner's cell", "TestAResumeFindsTheGuestsOfAnotherCell", []patch{
 		{"gateway/steer/bids.go", "where.Series()); last != nil", "where.Series()); false"},
 	}},
+	{"hearsay ends with no loss", "TestTheDirectorysReturnCostsNoHolderItsWork", []patch{
+		{"gateway/steer/introductions.go", " && !wire.Ungranted(change.Epoch)", ""}, {"gateway/steer/introductions.go", "l.names == 0 && ", "false && "},
+	}},
 	{"inviting in turn", "TestAStageThatLeftBeforeTheOutageIsFoundAgain", []patch{
 		{"jury/guests.go", "p.Address > c.guests.lastInvited", "true"},
 	}},

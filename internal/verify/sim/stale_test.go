@@ -116,3 +116,29 @@ func TestAResumeFindsTheGuestsOfAnotherCell(t *testing.T) {
 func TestKnownAResumeMissesACellOfGuests(t *testing.T) {
 	known.Fails(t, "cell-of-guests-redoes-step", atMost("steps that ran again", resumeFromGuests(t, 3, 2), 0))
 }
+
+// A cell borrows from the next, whose holders so hear of its stages, and could tell a gateway that has a guest.
+func TestTheDirectorysReturnCostsNoHolderItsWork(t *testing.T) {
+	for cell := 1; cell <= 3; cell++ {
+		t.Run(fmt.Sprint("cell ", cell), func(t *testing.T) {
+			s := newCells(t)
+			heal, next := s.directory.outage(), cell%3+1
+			gateway, restarted := s.gatewaysOf(next)[0], s.stagesOf(next)[5]
+			s.runFor(3 * time.Second)
+			for _, p := range append(s.stagesOf(cell)[:4], restarted) {
+				p.die(false)
+			}
+			s.restart(restarted)
+			s.runFor(4 * time.Second)
+			c := s.streamingVia(gateway, 400)
+			s.hangUpInAStep(c)
+			c.connect()
+			for range 12 {
+				s.streamingVia(gateway, 400)
+			}
+			heal()
+			s.awaitClients()
+			s.expect(!slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == record.Lost }), "measured: a holder lost its work")
+		})
+	}
+}
