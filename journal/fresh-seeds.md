@@ -34,6 +34,7 @@ The simulator now tells these from the record, in `excuses.go`, so that they do 
 | Seed | Issue | When it is excused |
 | --- | --- | --- |
 | 5023779, 5179297, 5231618; 822060, tiers | `kills-end-request`. In the first, a broken engine and a flaky one gave five errors, which barred the prompt | Several faults cost one request the same stage four times or more |
+| 5375173 | `two-kills-strand-request` | An only replica exited twice, and the request never got that stage again |
 | 11619, tiers | `copies-end-a-fifth` | One more process for each time that the client sent the request anew, up to two |
 | 5273025 | `hung-call-holds-bystanders`, with two hangs from two copies of one bad request | As for two bad requests |
 

@@ -111,14 +111,16 @@ func TestTheResultsOfAStreamThatWasSentAwayOutlastAnOutageOfAllGateways(t *testi
 
 func TestStateThatALongCallHasKeptPastItsTimeIsFreedWithThatCall(t *testing.T) {
 	t.Parallel()
-	s := newScript(t, twoGateways)
-	c := s.streaming(20)
-	stuck, gateway, g := s.at(c, 0), c.stream.gateway, c.stream.generation
-	stuck.engine.stuckFor = 17100 * time.Millisecond
-	s.next(record.Stepped, 0)
-	c.stream, c.done, c.cutOff = nil, true, true
-	gateway.turn(func(now clock.Time) { gateway.owner.Cancel(g, owner.ErrCutOff, now) })
-	s.verdict()
+	for sinceTick := time.Duration(0); sinceTick < 200*time.Millisecond; sinceTick += 20 * time.Millisecond {
+		s := newScript(t, twoGateways)
+		c := s.streaming(20)
+		stuck, gateway, g := s.at(c, 0), c.stream.gateway, c.stream.generation
+		stuck.engine.stuckFor = 17*time.Second + sinceTick
+		s.next(record.Stepped, 0)
+		c.stream, c.done, c.cutOff = nil, true, true
+		gateway.turn(func(now clock.Time) { gateway.owner.Cancel(g, owner.ErrCutOff, now) })
+		s.verdict()
+	}
 }
 
 func TestAFirstStepThatIsStillUnderWayIsKeptForAResume(t *testing.T) {
