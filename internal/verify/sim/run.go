@@ -345,7 +345,11 @@ func (w *world) awaitZeroState() {
 		case p.owner != nil:
 			return p.owner.Live()+p.owner.Relay.Live() > 0
 		}
-		return (!p.holder.Empty() && !p.movesCache() || p.engine.open > 0) && w.now >= freeBy[p]
+		if w.now < freeBy[p] { // what the call uses may stay, but for no generation
+			stats := p.holder.Stats()
+			return stats.Live+stats.Spares > 0
+		}
+		return !p.holder.Empty() && !p.movesCache() || p.engine.open > 0
 	}
 	w.runUntil(freeLimit, func() bool { return !slices.ContainsFunc(w.processes, holds) })
 	if slices.ContainsFunc(w.processes, (*process).hung) { // on an input that was on its way when the last client left
@@ -424,6 +428,7 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
 		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
 		case errors.Is(c.err, owner.ErrStalled) && (n.injected > 1 || poisoned+copies > 1 || c.doomed()) && w.heldUpByEngines(c):
+		case errors.Is(c.err, owner.ErrStalled) && n.stranded(c):
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0 && !w.inexact:
 		case errors.Is(c.err, owner.ErrDiverged) && w.servedWrongly():
 		// Poison that has failed on only one machine is not named.
