@@ -1,0 +1,79 @@
+# The eighth check of the promises
+
+`make promises` had failed on three fresh seeds, on a crowded host and with no control. This check played the scenes with and without enough CPU, and on 4184008 too. It had five cores of a busy host, so the waits are no benchmark. No run had a wrong token.
+
+| What had failed | Cause | Outcome |
+| --- | --- | --- |
+| `step-once` and `reset` in `resets` | baton, when short of CPU. Also the scene's hidden resets, which then become cuts | The first is fixed |
+| `wipe` | The scene was out of date | Replaced |
+| `five-seconds` for long prompts | Too little CPU, and a rule that charged a loss with the time before it | The rule is mended |
+| `ends` | Too little CPU | No change |
+| `refusals` | Too little CPU | No change |
+
+The first runs' records were gone. These are the causes of the same failures, brought about again.
+
+## A reset cost a failover
+
+With four copies of `resets` on two cores, healthy stages lost their work 0.1 to 0.5 s after a reset. They never did in the quiet times between, so crowding alone was not the cause.
+
+A stage that has lost all its connections must answer a handshake for each. In all 13 evictions that were logged, the gateway's first new dial was still under way. It had two permits for that, and the witnesses' dials waited in the same line. Only seeds with TLS showed it.
+
+Neither a freeze nor a loss of power resets a connection. So while a connection that was reset is being made again, the witnesses' word now counts only after 1.8 s. Dials that are refused end that at once, so a kill costs what it did. A stage that is reset and then freezes costs 1.8 s, where it cost two permits.
+
+| Seeds 7347 to 7350, together on two cores | Plain resets that cost a failover, of 144 | Runs with a step run twice, of 4 |
+| --- | --: | --: |
+| 4184008 | 9 | 4 |
+| 605aeaa0 | 11 | 2 |
+| With the fix | 0 | 2 |
+
+The seven evictions that remain all came in hidden resets. On those cores the scene took 0.3 to 0.6 s over each, and dropped the stage's packets meanwhile. That is a cut of several permits, which may redo a step. The scene does not tell the audit of it, and was left so, since such a run fails anyway for judging too few hidden resets.
+
+Treating a reset as a lost packet was not tried. That rule also holds the witnesses back, and only their word starts a second dial beside one that hangs.
+
+## The wipe
+
+The scene demanded that a wiped directory grant nothing for a lease. But a holder whose lease runs now [claims its name again at once](jury.md), and those were the early grants.
+
+The scene now restarts a stage during the wipe, and holds that new process to the same lease. In a plain wipe, no name may change its process and no failover may happen. A wipe no longer excuses any wait or refusal. A build with no quiet time fails the new check, though only in one of two wipes and by 78 ms.
+
+## Too little CPU
+
+The scenes' page said that each takes one core. It takes two or three.
+
+- **`ends`.** A client sees no progress before its first token. With half a core for the scene, prompts of 20,000 tokens took up to 46 s longer than alone, and then completed. 4184008 broke the promise in two of four such runs.
+- **`five-seconds`.** The same prompts, also in runs with no failover at all. 4184008 broke it in all four.
+- **`refusals`.** When `unlucky` has killed three replicas of four, the last has over 2 s of rebuilds, and new requests get 429. With seed 5813 and one core a scene, that happened 52 times, and 68 times on 4184008. With three cores it happened on neither.
+
+One wait was the rule's mistake. A prompt had waited 5.0 s when a stage was killed, and got its token 1.0 s later. A first token now breaks the promise only if it is also over 5 s after the loss.
+
+## The witness's `slower`
+
+With calls of 400 ms, one kill made a stream wait over 5 s in 2 of 30 runs. Overload had been the guess, but with no faults the worst wait is 2.5 s. In one record the state was rebuilt after 0.7 s, and its step then waited through five more calls.
+
+A lost stage's streams are tried apart from others, in the turn that follows a call of tokens. They missed turns in two ways. Their calls were sized by a fraction, which left one or two streams for another turn. And a transfer that took no time used a turn up.
+
+| A run's worst wait, s: median and most | Real processes, 30 seeds | Simulator, 40 seeds |
+| --- | --- | --- |
+| 4184008 | 3.2 and 4.1 | |
+| Before | 4.0 and 5.2 | 3.4 and 5.0 |
+| Whole calls | 3.7 and 5.0 | 3.4 and 4.0 |
+| And no turn lost to a short transfer | 3.5 and 4.6 | 3.1 and 4.0 |
+
+So such an engine still waits longer than on 4184008. Letting suspects go first at each new loss changed nothing in the simulator, and was left out. The wait of 7.2 s that was once seen did not come again.
+
+## The witness
+
+It was adapted as [before](last-checks.md#the-witness): a state may run again if the gateway reports a move back to its process. On 5b41de63, 26 of 28 scenes pass. `exit-restarts` and `panic` fail as they did, for the number of processes that a bad request is tried on.
+
+## The runs of the scenes
+
+| Commit | Seed | Scenes | Cores for each | Broken |
+| --- | --: | --- | --: | --- |
+| 605aeaa0 | 7347 | Six, with `resets`, `upgrade` and `balanced` | 2.5 | The old `wipe` |
+| 605aeaa0 | 5813 | The other 13 | 1 | `refusals` |
+| 605aeaa0 | 7347 | `resets` three times, `losses` and `heavy` | 0.4 | `step-once`, `reset`, `ends`, `five-seconds`, and `audit` for a wait of 5.5 s. `heavy` ran out of time |
+| 605aeaa0 | 7347 | The new `disks` | Under 2 | None |
+| 605aeaa0 | 5813 | `unlucky` | 3 | None |
+| ff0bc0b4 | 9462 | All | 1 | `ends`, `five-seconds` and `refusals`. Too few hidden resets were judged |
+| ff0bc0b4 | 9462 | The eight that had failed, as a control | Under 2.5 | Five refusals in `unlucky`, and the rule's mistake |
+| ff0bc0b4 | 9462 | `unlucky`, likewise | 5 | None |
