@@ -89,6 +89,29 @@ So `thin-cable-redoes-steps` stays, for two kinds of fleet.
 
 **Copies do not go in flights.** Their window of 256 KiB takes 200 ms at 10 Mbit/s, and the allowance used to hide that. This can be mended, by sizing exports to the link. It was not done, since small exports are dear on engines with a fixed cost for each.
 
+### Which fleets, measured later
+
+These are the simulated minutes, of twelve, in which a healthy stage lost its work. Three machines serve two to six streams, with 4 KiB for each position.
+
+| What fills the link | Mbit/s | Default permit | `--permit 1s` | Copies in flights |
+| --- | --: | --: | --: | --: |
+| Activations | 1 | 8 | 0 | |
+| | 2 | 4 | 0 | |
+| | 4 | 0 | 0 | |
+| Copies | 2 | 12 | 9 | 8 |
+| | 4 | 7 | 1 | 5 |
+| | 10 | 4 | 0 | 0 |
+| | 20 | 1 | 0 | 0 |
+| | 50, 100 | 0 | 0 | Not run |
+
+So the known issue had put both limits too low. In three runs of the first row, two prompts also had no token 35 s after the load had stopped. That was not traced.
+
+**No rule can help once the data in flight takes longer than a permit.** Meanwhile the machine's silence is that of a lost one, which must be given up after a permit. A permit is 15 KB at 1 Mbit/s, which is under four such positions, and 30 KB at 2 Mbit/s, which is one first flight. Smaller flights only move that limit, and those of 4 to 8 KiB gained nothing: 25 failovers in 15 runs at 1 Mbit/s, against 16.
+
+**For copies at 10 and 20 Mbit/s a fix exists,** so the issue stays open. Flights end it there, but were not kept, since they cost fast networks too much. A drain with large logs did not end in its test's time, and the repairs in `TestNewStandbysDoNotHoldUpRepairs` took 2.4 s, where 1.5 s are allowed. Also timing the flights whose frames leave apart gained nothing.
+
+**A lossy zone is another kind.** The case of lost packets in `TestStreamsLeaveASlowOrLossyZone` exceeds its limit of a second on 10 of 100 other seeds, with waits of 1.01 to 1.65 s. None of the hundred had a failover.
+
 ## What failed, and wrong guesses
 
 - **Doubt was taken for the reason that a third cost more than one machine.** With 120 stages, witnesses alone left 382 to 425 ms. Rebuilds had gone to idle machines of the lost zone, which cost a second permit.

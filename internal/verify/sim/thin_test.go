@@ -44,3 +44,33 @@ func TestKnownBulkDataOnACableOfOneMegabitCausesFailovers(t *testing.T) {
 	}
 	known.Fails(t, "thin-cable-redoes-steps", verdict)
 }
+
+// alarmsFromCopies is falseAlarms for six runs in which only copies, of 2 MB each, go between machines.
+func alarmsFromCopies(t *testing.T, mbit int) error {
+	t.Helper()
+	failovers := 0
+	for run := range uint64(6) {
+		file := smallWorkload()
+		file.Seed, file.Duration = file.Seed+run, 60
+		file.Cluster.Work, file.Cluster.StateBytes, file.Cluster.Machines.Mbit = 60000, 4096, mbit
+		file.Traffic[0] = trafficClass{Streams: 2 + 2*int(run%3), Ramp: 1, Prompt: lengths{400, 0, 400}, Output: lengths{100, 0, 100}}
+		failovers += play(t, file, replayOptions{}).sampleAt(file.Duration).failovers
+	}
+	if failovers > 0 {
+		return fmt.Errorf("%d failovers with no fault", failovers)
+	}
+	return nil
+}
+
+func TestCopiesOnACableOfFiftyMegabitsCauseNoFailover(t *testing.T) {
+	t.Parallel()
+	if err := alarmsFromCopies(t, 50); err != nil {
+		t.Error(err)
+	}
+}
+
+// Copies do not go in flights.
+func TestKnownCopiesOnAThinCableCauseFailovers(t *testing.T) {
+	t.Parallel()
+	known.Fails(t, "thin-cable-redoes-steps", alarmsFromCopies(t, 4))
+}
