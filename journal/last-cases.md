@@ -44,7 +44,7 @@ No verdict's limit was changed.
 
 **Fix.** A gateway does not become a guest while most of its jurors still vouch, however late. Three of 14 gateways had also paused, so that no jury could renew them. Those wait while round trips to most stages queue for over a permit.
 
-**A wrong guess.** The median of the latest round trips alone was too noisy. Two gateways slipped through, and 56 stages lost their names. The smoothed figure alone stayed high for over 15 s after a simulated shortage. So both must be high.
+**A wrong guess.** The median of the latest round trips alone was too noisy. Two gateways slipped through, and 56 stages lost their names. The smoothed figure alone stayed high for over 10 s after a simulated shortage. So both must be high.
 
 With 240 stages, 18 gateways and 900 streams, one gateway still lost its lease, and the fleet was back as soon.
 
