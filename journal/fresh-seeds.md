@@ -22,6 +22,7 @@ Seeds from 5,000,000 up were run in every mode of the simulator, and each failur
 | 5001796, tiers | An heir was resumed and then preempted in the middle of a rebuild, whose rest was counted as redone steps | Only an heir that had not begun was excused. Now each is, for what it lacked |
 | 5201237 | A later stage had found the prompt stored, and a lost holder had never told how far it got. The gateway took its heir's positions for new ones | So does the checker, in that case |
 | 5040153, troubled zones | Two cuts overlapped. Each was shorter than a permit, and together they lasted 190 ms | They count as one |
+| 5413461, tiers | A binding was lost with its link, and its holder kept it. After a preemption the stream ran there again, as an heir may | A return is judged as that heir would be |
 | 5335452 | A fleet's only stage was isolated, which was taken for a cut of its gateways | A cut says whether it was aimed at a stage |
 | 5022581, 5093321 | A stage heard of a stream's end seconds after the last fault had healed | Its 30 s count from then |
 | 5209650 | A last stage halted with no heir, and a client then lost its last token on the way | The count of redone steps is not held to 0 in such a run. The checker still judges each |

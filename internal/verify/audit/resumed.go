@@ -40,6 +40,7 @@ type relic struct {
 	instance uint64
 	// A resume had to take it over from began until freed. One that came as a spare begins only with its first step.
 	began, freed moment
+	dropped      clock.Time
 	stepped      int32
 	failed       bool
 	heir         uint64
@@ -89,7 +90,7 @@ func (c *Checker) remainsOf(g *generation) *remains {
 		r.bindings = append(r.bindings, relic{
 			stage: b.stage, number: b.number, instance: b.instance, reigned: b.current != never && b.after == nil && b.lost == never,
 			began: began, freed: b.wasFreed, stepped: b.stepped(), failed: c.failed(g, b), heir: b.heir, spoiled: b.spoiled,
-			forsaken: g.forsaken(b), resume: int32(b.resume), produced: b.reach(record.Produced, never), handedOver: b.after != nil && b.lost == never,
+			dropped: b.dropped, forsaken: g.forsaken(b), resume: int32(b.resume), produced: b.reach(record.Produced, never), handedOver: b.after != nil && b.lost == never,
 			evicted: g.batch && b.cause == record.GivenUp && b.reignsLast(),
 			had:     max(b.reach(record.Produced, never), b.reach(record.Copied, never), b.reach(record.Reused, never)),
 		})
@@ -182,6 +183,7 @@ func (t *trial) legacyOf(r *remains, b *binding) (l legacy) {
 		}
 		switch gone := old.freed.precedes(b.wasBound) && old.heir != b.number; {
 		case gone || !old.began.precedes(b.wasBound):
+		case t.requeued && old.failed && old.dropped > b.wasBound.at: // its holder never heard that it was lost, and no heir could have had it
 		case old.began.process == b.holder && r.id == t.earlier:
 			l.kept = max(l.kept, old.stepped)
 		case old.handedOver && t.relaunched(): // its owner goes to the heir, whose work is a rebuild

@@ -59,14 +59,14 @@ func (w *world) reportPartition(c *cut) {
 }
 
 // partedSince is when a cut began, or an earlier one that still kept a stage from the same gateway then.
-// Two short ones that overlap are one long one.
+// Two short ones are one long one, unless a packet had time to pass between them.
 func (w *world) partedSince(c *cut, stage *process) clock.Time {
 	since := c.from
 	for _, earlier := range slices.Backward(w.network.everyCut) {
 		both := func(q *process) bool {
 			return q.owner != nil && c.parts(stage, q) && earlier.parts(stage, q) && !w.unplugs(earlier, q)
 		}
-		if earlier.from < since && earlier.until >= since && cmp.Or(earlier.victim, stage) == stage && slices.ContainsFunc(w.processes, both) {
+		if earlier.from < since && earlier.until >= since-w.latency && cmp.Or(earlier.victim, stage) == stage && slices.ContainsFunc(w.processes, both) {
 			since = earlier.from
 		}
 	}
