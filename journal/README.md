@@ -132,6 +132,8 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [The fifth check of the promises](promise-check-5.md)
 - [The sixth check of the promises](promise-check-6.md)
 - [The seventh check of the promises](promise-check-7.md)
+- [The eighth check of the promises](promise-check-8.md)
+- [The last checks](last-checks.md)
 
 ## Measurements
 
