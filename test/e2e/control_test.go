@@ -112,7 +112,7 @@ func TestStatusAsksAGatewayWhenNoMemberAnswers(t *testing.T) {
 	f := newFleet(t)
 	url, _ := f.machine("alpha", "east")
 	address := f.status().Gateways[0].Address
-	time.Sleep(time.Second) // for the juries to be seated
+	f.awaitJuries()
 	f.member.signal(syscall.SIGKILL)
 
 	// The first remembers the gateway. The second has never seen this directory.

@@ -63,6 +63,7 @@ func TestDirectoryLeaderFails(t *testing.T) {
 func TestQuorumLossOnlyPausesStreams(t *testing.T) {
 	r := newRig(t, shape{directories: 3, gatewayFlags: calm})
 	before, traffic := r.status(), startTraffic(t, r.model, r.cluster.URLs(), expectations{outage: true})
+	r.awaitJuries()
 	r.outage(func() {
 		r.kill(members[:2]...)
 		r.fails("no quorum", "status")
@@ -76,6 +77,7 @@ func TestQuorumLossOnlyPausesStreams(t *testing.T) {
 func TestWholeDirectoryRestarts(t *testing.T) {
 	r := newRig(t, shape{directories: 3, gatewayFlags: calm})
 	before, traffic := r.status(), startTraffic(t, r.model, r.cluster.URLs(), expectations{outage: true})
+	r.awaitJuries()
 	r.outage(func() {
 		r.kill(members...)
 		r.start(members...)
@@ -126,6 +128,7 @@ func TestNodesRestartWithNoDirectory(t *testing.T) {
 	r := newRig(t, shape{replicas: 1, gateways: 1, directories: 1, gatewayFlags: calm})
 	before := r.status()
 	r.awaitFile("jurors/view-*.json", "fake/r0/s1")
+	r.awaitJuries()
 	r.outage(func() {
 		r.kill("directory/0", "fake/r0/s1", "gateway/0")
 		r.fails("no quorum", "status")

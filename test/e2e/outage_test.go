@@ -3,7 +3,6 @@ package e2e
 import (
 	"syscall"
 	"testing"
-	"time"
 )
 
 func TestTraceAsksTheGatewaysWhenNoMemberAnswers(t *testing.T) {
@@ -12,7 +11,7 @@ func TestTraceAsksTheGatewaysWhenNoMemberAnswers(t *testing.T) {
 	url, _ := f.machine("alpha", "east")
 	address := f.status().Gateways[0].Address
 	stream := open(t, newClient(t, []string{url}, expectations{}), "trace me", 100_000)
-	time.Sleep(time.Second) // for the juries to be seated
+	f.awaitJuries()
 	f.member.signal(syscall.SIGKILL)
 
 	// The first remembers the gateway. The second has never seen this directory.

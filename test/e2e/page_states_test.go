@@ -171,6 +171,7 @@ func TestLivePageDoesNotBlameAStageForTheGatewaysFreeze(t *testing.T) {
 
 func TestLivePageOutlastsTheDirectory(t *testing.T) {
 	r, page := watchedRig(t, shape{directories: 3, gateways: 2, gatewayFlags: calm})
+	r.awaitJuries()
 	r.outage(func() {
 		wakeFirst := r.freeze("directory/2")
 		page.awaitVerdict("Degraded: .*directory/2 is unreachable")
