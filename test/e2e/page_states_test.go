@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -169,6 +170,19 @@ func TestLivePageDoesNotBlameAStageForTheGatewaysFreeze(t *testing.T) {
 	page.await(`titles.length > 0 && !titles.includes("baton · down")`)
 }
 
+// pinStream begins a stream that is not resumable, so its gateway cannot send it away.
+func pinStream(t *testing.T, url string) (hangUp func()) {
+	t.Helper()
+	body := fmt.Sprintf(`{"model":"fake","prompt":"stay","stream":true,"ignore_eos":true,"max_tokens":%d}`, endless)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/v1/completions", strings.NewReader(body))
+	must(t, err)
+	reply, err := http.DefaultClient.Do(request) //nolint:bodyclose // hangUp does
+	must(t, err)
+	_, err = io.CopyN(io.Discard, reply.Body, 2000) // several tokens
+	must(t, err)
+	return func() { must(t, reply.Body.Close()) }
+}
+
 func TestLivePageOutlastsTheDirectory(t *testing.T) {
 	r, page := watchedRig(t, shape{directories: 3, gateways: 2, gatewayFlags: calm})
 	r.awaitJuries()
@@ -180,8 +194,7 @@ func TestLivePageOutlastsTheDirectory(t *testing.T) {
 		page.awaitVerdict("Degraded: the directory does not answer gateway/0, which has served without it for .* and may for 5h5")
 
 		// A gateway becomes no guest while a stream has state on a stage with no lease.
-		direct := newClient(t, r.cluster.URLs()[:1], expectations{})
-		stream := open(t, direct, "stay", endless)
+		hangUp := pinStream(t, r.cluster.URLs()[0])
 		wakeStage := r.freeze(stageName(0, 3), stageName(1, 3))
 		time.Sleep(directory.DefaultLease)
 		wakeJuror := r.freeze("gateway/1") // so that the leases lapse
@@ -193,10 +206,10 @@ func TestLivePageOutlastsTheDirectory(t *testing.T) {
 		page.await(`$$(".cell").every((cell) => cell.innerText.startsWith("? live"))`)
 		page.awaitIncident("gateway/0 could not reach the directory")
 
-		stream.Close()
+		hangUp()
 		wakeStage()
 		page.awaitVerdict(`Degraded: the directory does not answer gateway/0/guest-[^;]*; directory/1 and directory/2 are unreachable`)
-		completes(t, open(t, direct, "by guests", 3), "by guests", 3)
+		completes(t, open(t, newClient(t, r.cluster.URLs()[:1], expectations{}), "by guests", 3), "by guests", 3)
 		wakeFirst()
 		wakeSecond()
 		wakeJuror()
