@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"os/exec"
 	"path/filepath"
 	"sync"
@@ -16,6 +15,7 @@ import (
 
 	"fernhollow.example/baton/directory/etcd/member"
 	"fernhollow.example/baton/examples/internal/othermodule"
+	"fernhollow.example/baton/internal/operate/cluster"
 	"fernhollow.example/baton/key"
 )
 
@@ -23,10 +23,13 @@ func TestCountsEachCallOnceThroughMovesAndKills(t *testing.T) {
 	program, dir := othermodule.Build(t), t.TempDir()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	secret, keyFile, address := key.Generate(), filepath.Join(dir, "key"), freeAddress()
+	var ports cluster.Ports
+	defer ports.Release()
+	port := must(ports.Choose(2))
+	secret, keyFile, address := key.Generate(), filepath.Join(dir, "key"), fmt.Sprint("127.0.0.1:", port)
 	must(0, secret.Save(keyFile))
 	directory := must(member.Start(ctx, member.Config{
-		Name: "only", DataDir: filepath.Join(dir, "data"), ClientAddress: address, PeerAddress: freeAddress(),
+		Name: "only", DataDir: filepath.Join(dir, "data"), ClientAddress: address, PeerAddress: fmt.Sprint("127.0.0.1:", port+1),
 		TLS: secret.TLS(), Logger: slog.New(slog.DiscardHandler),
 	}))
 	defer directory.Close()
@@ -81,10 +84,4 @@ func TestCountsEachCallOnceThroughMovesAndKills(t *testing.T) {
 			t.Fatalf("none of %d calls got the count %d", calls.Load(), count+1)
 		}
 	}
-}
-
-func freeAddress() string {
-	listener := must(new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	return listener.Addr().String()
 }
