@@ -129,6 +129,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [The fourth check of the promises](promise-check-4.md)
 - [The scenes that broke promises](three-scenes.md)
 - [Checking the tests that a redesign changed](checking-changed-tests.md)
+- [Tests on a busy machine](tests-on-a-busy-machine.md)
 - [The fifth check of the promises](promise-check-5.md)
 - [The sixth check of the promises](promise-check-6.md)
 - [The seventh check of the promises](promise-check-7.md)

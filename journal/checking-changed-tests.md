@@ -96,3 +96,29 @@ It had mended the third of those, for streams under about a quarter of a stage. 
 - No script about progress catches the other three planted faults. Two remove the rule that an heir's first message is no progress.
 - The mutant "one export" is now caught by a panic, and not by a wrong token.
 - A client that sends its ticket or first cursor again finds its own prompt cached, and the bill takes the larger count of cached tokens. This was read from the code, and not run.
+
+## The changes since 605aeaa0
+
+A reader who had written none of them read each. Only what the table calls run was run.
+
+| Change | Verdict |
+| --- | --- |
+| A replay's bill, a check's fatal input, and a guest that a saved view lacks are plain tests now | As strict or stricter. Run on 605aeaa0, each fails |
+| The timed-out drain beside batch work is a plain test now | Stricter: no generation may fail, and no step be redone |
+| The lone gateway's test pauses the stages too | It stands. The old fault has its own test, which fails when run on 605aeaa0 |
+| Two tests of guests gain a pause, and a cell of guests gains cases | The old cases and assertions remain |
+| The promise `wipe` holds only new processes to a lease's wait | Narrower there, as the jury's rule allows. A wipe no longer excuses waits or refusals |
+| A loss is not charged with a prompt's wait before it | Laxer, but it passes no record in which a loss added 5 s |
+| The checker takes a holder's word for a failed call, compares logs from their last reuse, and joins overlapping cuts | Each is tied to a recorded event. A holder that wrongly recorded a failure would now be believed |
+| Four excuses in `sim/excuses.go` | Laxer. They stay, for the reasons below |
+
+With those four excuses switched off, CI's 23,500 seeds still pass, so they hide nothing there today. This is how much of a later fault they could hide:
+
+| Excuse | Its condition holds for |
+| --- | --- |
+| Four losses at one stage | 453 of 103,539 clients |
+| Copies of a poisonous request | 83 seeds |
+| Two exits of an only replica | 2 clients |
+| A last stage that halted before a resume | 1 of the 5,937 seeds that must redo no step |
+
+The last one lifts the count for the whole run, and not for one stream. It has no row among the known issues. The adapted cases of [the last cases](last-cases.md) change no limit of a verdict. But two are scaled to four cores, and five add a step that makes their fault reachable or gives the operator's command, so those are not the original cases.

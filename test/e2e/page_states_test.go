@@ -178,6 +178,7 @@ func pinStream(t *testing.T, url string) (hangUp func()) {
 	must(t, err)
 	reply, err := http.DefaultClient.Do(request) //nolint:bodyclose // hangUp does
 	must(t, err)
+	wantIn(t, reply.Status, "200")
 	_, err = io.CopyN(io.Discard, reply.Body, 2000) // several tokens
 	must(t, err)
 	return func() { must(t, reply.Body.Close()) }
