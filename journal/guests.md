@@ -47,6 +47,11 @@ With real processes and the same seed, the worst wait in the first scenario was 
 
 The first version let any idle gateway become a guest. One that was cut off then forgot that, and took back the clients that it had sent away.
 
+## Two reports that were looked into
+
+- **Resets gave 503s among guests.** In the simulator, plain resets refused no request. Resets that also refuse dials for 30 ms did, and with the directory up too. With three replicas, 240 such faults caused 9 refusals among 1,800 requests with the directory, 22 without it, and 13 among guests.
+- **The freeze in `no-directory` once cost 426 ms.** Four simulated seeds gave 289 to 333 ms, and met the goals of all its faults. The real run was not repeated, and its cause is not known.
+
 ## What is left
 
 - A process at a new address, or a gateway with no saved view, waits for the directory.

@@ -28,6 +28,8 @@ The fix changed the model's judges, so they were read again apart from it. Each 
 
 The verdict is that the fix is sound. Where the directory forgets nothing, or knows that it has, `no-old-epoch` has no excuse, as before. The price falls on an operator who breaks one of those two assumptions. A holder that was cut off from its jury too used to be harmless then. Now it can return, until its jurors have reached the new directory.
 
+`make jury-model` then broke no promise in any of its ten sizes, the largest with 180,552,651 states. Each of the 31 removals broke one, and the two runs for the exceptions showed them.
+
 One script had a lone gateway wait for the directory after a pause. Its stages now get their leases back from it, so it goes on as a guest with all state. That script now pauses the stages too, and a new one has the gateway alone.
 
 ## What failed
