@@ -32,7 +32,7 @@ Names in the manual were searched for in the source, its figures were compared w
 
 ## Why it is not half as long
 
-The aim was 11,500 words. By `wc -w`, which counts a table's bars too, the README and `docs/` have about 25,200 without the pages of old releases. At 4184008 they had 25,700, with no guides, and before cells, tiers, usage, cordons, the chart and calls.
+The aim was 11,500 words. By `wc -w`, which counts a table's bars too, the README and `docs/` have about 25,400 without the pages of old releases. At 4184008 they had 25,700, with no guides, and before cells, tiers, usage, cordons, the chart and calls.
 
 | Part | Words | Why it stays |
 | --- | --: | --- |
@@ -41,7 +41,7 @@ The aim was 11,500 words. By `wc -w`, which counts a table's bars too, the READM
 | Guarantees and known issues | 2,600 | Without an exception, a promise would be false |
 | Reference for operators and clients | 6,700 | Fields, errors and limits that programs rely on, and that `--help` does not give |
 | Reference for those who write engines or services | 4,200 | A wire format and three APIs |
-| Measurements, and how to test | 2,900 | A figure needs its command and hardware |
+| Measurements, and how to test | 3,100 | A figure needs its command and hardware |
 
 Deploying, rolling out a model and explaining a failover take five pages, of 4,100 words with the README.
 
