@@ -43,4 +43,6 @@ The simulator now tells these from the record, in `excuses.go`, so that they do 
 
 Seed 5330295 of `MODE=cells` is `mute-gateway-redoes-step`. A gateway could send nothing for 4 s. It still heard its own stages, and so blamed those of another cell, which had a resume's results. Counting only acknowledged frames as contact might end that. It would change every verdict, and was not tried.
 
+Seed 5523695 is `stream-runs-beside-resume`. A gateway had given its holder up, so it missed the news of a resume. It failed over to a stage that had joined just after the resume's search, and both streams ran for 120 ms.
+
 Seeds 5220011 and 5250012 of `MODE='long histories'` each had a moment at which one more loss would have cost a stream a long rebuild: 6.2 s and 4.6 s.

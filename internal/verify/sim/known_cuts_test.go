@@ -30,3 +30,21 @@ func TestKnownAResumeAtAMuteGatewayRedoesAStep(t *testing.T) {
 	s.expect(c.err == nil && len(s.problems) == 0, "it ended with %v: %q", c.err, s.problems)
 	known.Fails(t, "mute-gateway-redoes-step", atMost("steps that ran again", s.stepsAgain(), 0))
 }
+
+// The first gateway hears neither the hang-up nor its holder, and the resume has not asked the newcomer.
+func TestKnownAStreamRunsBesideItsResumeOnANewcomer(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, twoGateways, oneStage, replicas(1))
+	c := s.request(20, 400)
+	s.awaitTokens(c, 5)
+	first := c.stream.gateway
+	s.after(3*time.Second, s.block(s.at(c, 0), first))
+	c.hangUp(1900 * time.Millisecond)
+	c.via = s.pick(func(p *process) bool { return p.owner != nil && p != first })
+	c.connect()
+	s.awaitTokens(c, 3)
+	s.join(1)
+	s.awaitClients()
+	s.expect(c.err == nil && len(s.problems) == 0, "it ended with %v: %q", c.err, s.problems)
+	known.Fails(t, "stream-runs-beside-resume", atMost("steps that ran again", s.stepsAgainSince(0), 0))
+}
