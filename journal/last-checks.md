@@ -1,22 +1,53 @@
 # The last checks
 
-Someone who wrote none of the code ran these, on a busy machine. Each names the commit that it covers.
+A model that wrote none of the code ran these, on a busy machine. Each names the commit that it covers.
+
+## The check of a record
+
+Clients' requests and engines' steps were recorded on real processes while nodes failed. Every token was compared with a separate copy of the model. [The ninth check](promise-check-9.md) says how repeats are judged, and what was found and fixed before these runs.
+
+The scenes cover a lost directory, guests, lost and flapping zones, machines that compute wrongly, tiers, preemption, cordons, cells and the upgrade. Most last 40 s, with 20 clients. All were played on c464683f, with two fresh seeds. The second seed left out the scene of ten minutes.
+
+| Seed | Runs that pass | Faults | Requests | Completed | Tokens checked | Worst wait | `baton audit` clean |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| 9173 | 34 of 37 | 642 | 20,260 | 12,962 | 1,147,723 | 2.7 s | 37 |
+| 4406 | 35 of 36 | 427 | 17,044 | 10,215 | 934,426 | 2.7 s | 36 |
+
+Most other requests were refused, went to a node that was down, or hung up. 186 that could not resume were cut with their gateway or proxy. Three were too large for a stage. The worst wait leaves out first tokens, answers that are not streamed, batch work, outages of all gateways, and streams whose own gateway or proxy was frozen or cut off.
+
+No token was wrong, and no other request ended in an error, unless a machine had been made to compute wrongly. Such machines were shut out within 2.7 s. Before that, 38 wrong answers completed, and 99 requests failed beside them.
+
+Each of the four failed runs has one flagged request:
+
+| Run | What happened | Whose |
+| --- | --- | --- |
+| `guests-return`, 4406 | A new request got 503. Just after the directory returned, a restarted stage was the guest of one gateway. The others did not use it for 3 s, until it had its name. Its two peers were out | baton's. It is not fixed, and has no test |
+| `cells-zones`, 9173 | A gateway was cut off with its zone for over a second. It gave up a healthy stage outside, and one step ran twice | baton's, and [a stated limit](../docs/guarantees.md#when-a-step-is-computed-again). The checker excused 27 more such steps |
+| `guests-all`, 9173 | All gateways were killed 5 ms after a stream ended, and its last token was lost. The resume came 7 s later, and ran that step again | A stated limit too: an ended stream's results are kept for 5 s |
+| `upgrade-3x4`, 9173 | A prompt moved off several slow stages at once, and 220 positions ran twice | 4184008's. No gateway or stage had been upgraded yet |
+
+One later change to the comparing of engines is in 5fe62f49. On that commit, `wrong`, `wrong-churn`, `guests-churn` and `everything` pass with seed 6621. No other scene was played there.
+
+The checker can fail. On c464683f it notices all 18 spoiled records, an engine that gives a wrong token, and one that reports a step twice. It also notices a build of baton that does not read a leaving stage's log to its end.
+
+## Ten minutes with no directory
+
+On c464683f, 15 stages and five gateways were cut off from the directory for over 600 s, with 279 other faults. Only two of the gateways were ever hit, so most of each jury lasted. Of 4,469 requests, 3,912 completed and none ended in an error. The rest hung up, or met a gateway or proxy that was hit. All 332,017 checked tokens were right, the worst wait was 2.7 s, and the audit was clean. It counted three failovers, of 1,052, that no known fault explains.
 
 ## Upgrading from 4184008
 
-A cluster of 4184008 had three members and two proxies, and a gateway and a replica on each machine. Twenty clients sent completions, chats, tool calls and responses: directly, through a proxy, and with their own resumes. The proxies were upgraded first, and then each machine, in the order of [the guide](../docs/guides/upgrade.md). Signals stood in for systemd. Every token was compared with a separate copy of the model.
+A cluster of 4184008 had three members and two proxies, and a gateway and a replica on each machine. Twenty clients sent completions, chats, tool calls and responses: directly, through a proxy, and with their own resumes. The proxies were upgraded to c464683f first, and then each machine, in the order of [the guide](../docs/guides/upgrade.md). Signals stood in for systemd.
 
-| To | Machines and stages | Completed | Failed | Tokens checked | Steps run twice |
-| --- | --- | --: | --: | --: | --: |
-| 198eceef | 3 by 3 | 523 | 0 | 39,688 | 0 |
-| 198eceef | 4 by 2 | 827 | 0 | 68,210 | 0 |
-| 4f6cc067 | 3 by 4 | 398 | 0 | 36,805 | 0 |
+| Machines and stages | Seed | Completed | Failed | Turned away | Tokens checked | Requests with a step run twice |
+| --- | --- | --: | --: | --: | --: | --: |
+| 3 by 4 | 9173 | 374 | 0 | 52 | 30,375 | 1, as above |
+| 3 by 4 | 4406 | 319 | 0 | 62 | 24,088 | 0 |
+| 4 by 2 | 9173 | 547 | 0 | 68 | 43,512 | 0 |
+| 4 by 2 | 4406 | 554 | 0 | 57 | 41,439 | 0 |
 
-The checker rejects the third run, because new requests stopped 1.5 s before the last machine was back.
+There was no load balancer, so clients went on sending new requests to the node under upgrade, which turned them away. The new members opened the old folders, and no epoch fell. The new `baton audit` read both versions' records together, and was clean.
 
-The clients did a load balancer's job: a new request that the node under upgrade turned away went once to another. That happened 70 times in the second run.
-
-The new members opened the old folders, and no epoch fell. The old key file gave the same token. Twenty traces from before the upgrade had all their fields after it. The new `baton audit` read both versions' records together, and counted the same 523 completed requests as the clients.
+In earlier upgrades, to 198eceef and 4f6cc067, the old key file gave the same token. Twenty traces from before the upgrade had all their fields after it.
 
 What 4184008 shipped also passes its own tests against ef960d07:
 
@@ -29,40 +60,29 @@ What 4184008 shipped also passes its own tests against ef960d07:
 
 ## What judges each promise
 
-The check of a record sees what clients sent and got, and each step that an engine began. The witness is a second such program, which uses the Go API.
+The witness is a second program like the check of a record. It uses the Go API.
 
 | Promise | Judged by |
 | --- | --- |
 | The same tokens, and none dropped, repeated or changed | Both |
-| No step runs twice | Both. Only the record judges resumed requests |
-| No reply from an older epoch | Both, by whose result was used. Neither sees frames, so the record also takes `baton audit`'s verdict |
+| No step runs twice | Both. Only the record judges resumed requests. For 78 positions it took baton's word that a repeat was a rebuild |
+| No reply from an older epoch | Neither sees frames, so the record takes `baton audit`'s verdict. The witness goes by whose result was used |
 | Every request ends within 30 s of its last progress | Both |
 | The next token within 5 s | Both |
-| Refusals are quick, and come only under overload or in an outage | The record |
+| Refusals are quick, and 503 comes only in an outage | The record. It does not judge whether a 429 was needed |
 | A machine that computes wrongly is shut out | The record |
-| Kills bar no prompt, and a bad request ends at most eight processes | The record |
+| A request cannot raise its tier, and a completed one is billed exactly | The record |
 | An inexact model's seen tokens never change | The witness |
+| Kills bar no prompt, and a bad request ends at most eight processes | Neither on c464683f. Those scenes were lost with the earlier checker |
+| Cells of their real size | Neither. The record's have two replicas each |
 | Six hours without the directory | Neither. The record's longest run is ten minutes |
 | Batch work ends after ten minutes with no progress | Neither |
 
-## Three failures of the record's check
+## Bad requests, with the earlier checker
 
-**`bad-churn` was baton's fault.** Two copies of one request each made the engine exit at their 19th token. After the first token, each copy has its own count. The first ended four of six replicas. The second had ended only one when it was given the last, so nothing held it back. Later an engine that crashes some tokens late emptied another stage. Ten new requests got 503. No accepted request failed but the bad ones. This is not fixed.
+`bad-crash` passed on 33a2d1e2. On a commit before that, one scene had failed.
 
-**`bad-crash` was the checker's.** After kills, it sends the prompt again and demands an answer. But that client could hang up like any other, and did so after 19 right tokens. It now reads to the end.
-
-**`cordon-full` was the checker's too.** A token has no room for a mark, so the checker tells which result was used by when a gateway spelled it. It took another request's spelling of the same 16-bit token for this one's. It now finds the one gateway that spelled the whole answer. `baton audit` agrees that no step was redone.
-
-The same guess could also hide a step run twice, by accepting a spelling from before the step. With that mended, a run that had shown 28 requests with repeated steps shows 31. Three other excuses were narrowed: for long drains, for tries at a frozen gateway, and for a lease that lapses when all gateways are lost. So earlier passes were judged a little more kindly.
-
-## Fresh seeds, with the stricter checker
-
-Only four runs were played on 33a2d1e2, with seed 5209. `everything` and `resumes` pass. Two fail with steps run twice, though all tokens were right. Neither was traced.
-
-- **`guests-all`:** 18 requests, after all gateways were killed while the directory was away. The stages were neither paused nor killed. The checker used to excuse this.
-- **`cordon-full`:** two requests, beside a gateway's drain in a full fleet. This may be the checker's guess again.
-
-On that commit the checker still notices both planted bugs and all 18 spoiled records, and `bad-crash` passes with its old seed.
+**`bad-churn` was baton's fault.** Two copies of one request each made the engine exit at their 19th token. After the first token, each copy has its own count. The first ended four of six replicas. The second had ended only one when it was given the last, so nothing held it back. Later an engine that crashes some tokens late emptied another stage. Ten new requests got 503. No accepted request failed but the bad ones. That was not fixed then, and the scene has not been played since.
 
 ## The witness
 
