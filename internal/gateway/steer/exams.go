@@ -28,6 +28,7 @@ type exam struct {
 	specimen wire.Specimen // in place of the seed's input, if the sitters replay
 	began    clock.Time
 	sitters  []*sitter
+	hasPanel bool
 }
 
 // sitter is one holder's part in an exam.
@@ -65,12 +66,15 @@ func (s *Gateway) examine(subject *listing, now clock.Time) {
 		e.specimen = s.checks.specimens[e.stage]
 	}
 	s.Advise(&subject.peer, e.check(false), now)
+	if subject.conduct.awaitsEntry() { // it would get in with no comparison if its peers were lost meanwhile
+		s.askPanel(e, now)
+	}
 	s.checks.exams = append(s.checks.exams, e)
 }
 
 // askPanel gives some peers the input that one holder has computed. So an input that ends an engine ends only one.
 func (s *Gateway) askPanel(e *exam, now clock.Time) {
-	e.began = now
+	e.began, e.hasPanel = now, true
 	peers := s.fleet.Column(e.stage)
 	start := s.config.Random.IntN(len(peers))
 	for i := 0; i < len(peers) && len(e.sitters) < panelSize; i++ {
@@ -121,7 +125,7 @@ func (s *Gateway) takeChecked(l *listing, m *wire.Checked, now clock.Time) {
 	switch {
 	case !m.Again:
 		t.answer, t.pass = m.Answer, m.Pass
-		if t == e.sitters[0] && (t.answer != 0 || e.specimen.Exists()) { // some engine has computed a specimen
+		if !e.hasPanel && (t.answer != 0 || e.specimen.Exists()) { // some engine has computed a specimen
 			s.askPanel(e, now)
 		}
 	case differ(m.Answer, t.answer) || m.Changed:

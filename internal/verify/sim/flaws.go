@@ -80,6 +80,11 @@ func (p *process) takeSample() *warmup.Sample {
 	if !p.world.checked {
 		return nil
 	}
+	if p.world.replays {
+		sample := &warmup.Sample{Replays: true}
+		p.info.Sample = sample.String()
+		return sample
+	}
 	sample := warmup.TakeSample(&p.engine, p.world.spec, p.info.Stage)
 	busy, idle := p.engine.elapsed()
 	sample.Took = (busy + idle) / time.Duration(p.engine.job.states)

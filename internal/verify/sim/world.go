@@ -42,6 +42,7 @@ type setup struct {
 	cost                       time.Duration // of one position
 	unwarmed                   bool          // engines have had no warm-up
 	checked                    bool          // engines are compared with their peers
+	replays                    bool          // on the starts of requests, and not on made-up input
 	latency                    time.Duration // the most that a frame takes, with no fault
 	vouches                    bool          // the transport can tell that a process has exited
 	hosts                      int           // if set, a replica's stages are spread over so many machines

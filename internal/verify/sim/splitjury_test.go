@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// A stream's stages and its gateway lose the rest. The gateway restarts as a guest, and the stages join it with
+// their state, while the directory gives their names to successors. One of them pauses on the way.
+func TestGuestsThatKeptTheirStateMeetTheirSuccessors(t *testing.T) {
+	t.Parallel()
+	met := 0
+	for seed := range uint64(36) {
+		s := withJuries(t, seed, 3)
+		for range 6 {
+			s.resumable(300)
+		}
+		c := s.clients[0]
+		gateway, stages := c.stream.gateway, []*process{s.at(c, 0), s.at(c, 1), s.at(c, 2)}
+		victim := oneOf(s.random, stages...)
+		instance, began := victim.links.Instance(), s.now
+		s.crash(gateway, betweenTurns, false, false)
+		heal := s.partFrom(append(stages, s.restart(gateway))...)
+		for _, p := range stages {
+			s.startStage(p.info.Replica, p.info.Stage, "", false)
+		}
+		pause := oneOf(s.random, 100*time.Millisecond, 700*time.Millisecond, 3*time.Second)
+		s.after(s.upTo(4*time.Second), func() {
+			s.after(pause, s.freeze(victim, oneOf(s.random, betweenTurns, beforeFlush, beforeSend), false))
+		})
+		s.runFor(oneOf(s.random, 2300*time.Millisecond, 3*time.Second, 6*time.Second))
+		kept := victim.guest != nil && victim.links.Instance() == instance
+		if named := s.directory.leases[victim.name]; kept && named != nil && named.holder != victim {
+			met++
+		}
+		heal()
+		s.reportCut(began, anyStage)
+		s.verdict()
+	}
+	if measured(t, "%d had both their state and a successor", met); met == 0 {
+		t.Error("want some")
+	}
+}
