@@ -85,6 +85,9 @@ var checksMutants = []policyMutant{
 	{"a silent holder's first answer", "TestASilentMachineLetsNoWrongNewcomerIn", []patch{
 		{"gateway/steer/standings.go", "l.Verdict == health.Gone {", "!answers {"},
 	}},
+	{"a newcomer's peers are asked at once", "TestAPeerThatIsLostDuringANewcomersCheckStillKeepsItOut", []patch{
+		{"gateway/steer/exams.go", "if subject.conduct.awaitsEntry() {", "if false {"},
+	}},
 	{"checks while it runs", "TestAMachineThatGoesWrongIsFoundAndItsStreamsFail", []patch{
 		{"stage/holder/probes.go", "h.coder.Send(o.link, &wire.CheckDue{Specimen: p.latest})", ""},
 	}},
