@@ -43,3 +43,7 @@ It never became a guest, since it was about to leave. But it needs a lease to fi
 
 - A gateway's saved view had only the stages that were listed. It now also has the last address of each name that is vacant, so a restarted gateway invites whoever is there.
 - A resume goes to the cell of its cursor's holders, but other cells know no guests. It now falls back on the cell of its last gateway. That leaves a cell whose gateways are all guests too.
+
+## A review
+
+A script cut three stages and a restarted gateway off, while the directory gave the stages' names to successors. One stage paused for 0.1, 0.7 or 3 s, at each point of a turn and at 13 times. The checker passed all 351 runs, and in 267 that stage became a guest with its state. `TestGuestsThatKeptTheirStateMeetTheirSuccessors` draws 36 such runs.
