@@ -26,7 +26,7 @@ Each of the four failed runs has one flagged request:
 | `guests-all`, 9173 | All gateways were killed 5 ms after a stream ended, and its last token was lost. The resume came 7 s later, and ran that step again | A stated limit too: an ended stream's results are kept for 5 s |
 | `upgrade-3x4`, 9173 | A prompt moved off several slow stages at once, and 220 positions ran twice | 4184008's. No gateway or stage had been upgraded yet |
 
-One later change to the comparing of engines is in 5fe62f49. On that commit, `wrong`, `wrong-churn`, `guests-churn` and `everything` pass with seed 6621. No other scene was played there.
+One later change to the comparing of engines, c3baefb1, is in 9d6495ed. Only four scenes were played there, with seed 6621. `wrong`, `wrong-churn` and `everything` pass. `guests-churn` fails as `guests-all` did: one resume came 5.4 s after its stream had ended, and ran the last step again.
 
 The checker can fail. On c464683f it notices all 18 spoiled records, an engine that gives a wrong token, and one that reports a step twice. It also notices a build of baton that does not read a leaving stage's log to its end.
 
