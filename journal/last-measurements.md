@@ -2,7 +2,7 @@
 
 ## Method
 
-"Now" is 198eceef, and "the release" is 4184008. Each series had a fresh guest with 32 cores of AMD EPYC, 128 GiB and Linux 6.18, and no warm-up. One outside referee judged all versions, and checked every token but in 24fc50b's `peak`. [Performance](../docs/performance.md) has each event's worst wait, in the order of the seeds below.
+There were two rounds of runs. In the first, "now" is 198eceef, and "the release" is 4184008. Each series had a fresh guest with 32 cores of AMD EPYC, 128 GiB and Linux 6.18, and no warm-up. One outside referee judged all versions, and checked every token but in 24fc50b's `peak`. [Performance](../docs/performance.md) has each event's worst wait, in the order of the seeds below.
 
 Some runs shared a guest:
 
@@ -11,7 +11,7 @@ Some runs shared a guest:
 - `rolling-losses` had 22 cores, and `large-stages` ten.
 - `no-directory` and `rolling-losses` kept their files in memory, away from their neighbours' writes. That spares them a disk's delays.
 
-## Every run
+## The first round
 
 "Withheld" is the time that the guest's cores together waited for the host's, in the turn that included the run.
 
@@ -34,33 +34,59 @@ Some runs shared a guest:
 
 4f6cc067 has later fixes, and ran on another guest. It kept every promise. Its power loss, cut, shortage of CPU, drain and kill cost 382, 363, **749**, 117 and **1,066** ms, and first tokens after the kill had a p99 of **3,263** ms. So seed 93303's slow kill repeats. One run cannot show what those fixes cost.
 
+## The second round
+
+It had five such guests, each running one thing at a time, and checked the tokens of one request in ten. "Logged" is 605aeaa0 with scratch logging, which costs CPU. [Its traces](tracing-the-misses.md) are behind the causes below. "Withheld" is here the share of the guest's CPU.
+
+| Workload | Version | Seeds | 1,000 steps a second | CPU a step, µs | GiB | Withheld, % |
+| --- | --- | --- | --: | --: | --: | --: |
+| `zone-loss` | df7f587f | 94401 to 94403 | 51.5; 54.5; 54.8 | 202; 171; 165 | 31.1; 24.1; 30.0 | 4; 0; 0 |
+| `real-speed` | df7f587f | The same | 466; 460; 475 | 35.8; 36.7; 35.2 | 12.7; 13.1; 12.4 | 4; 0; 0 |
+| | Release | The same | 464; 446; 476 | 36.1; 37.6; 35.5 | 13.1; 13.4; 12.9 | 1; 15; 0 |
+| | c464683f; release | 94503 | 467; 461 | 35.9; 35.9 | 12.2; 12.9 | 2; 4 |
+| | Logged; release | 94202 | 446; 484 | 42.7; 33.2 | 12.2; 12.6 | 0; 0 |
+| | 461ac3c0, logging off | 94301 to 94303 | 207; 292; 332 | 59; 47; 43 | 12.0 to 12.4 | 40; 27; 24 |
+| | Release | The same | 219; 311; 379 | 62; 45; 39 | 14.8 to 15.8 | 36; 29; 23 |
+| `herd` | c464683f; release | 94501 | 25.4; 25.4 | 181; 185 | 16.3; 16.2 | 1; 2 |
+| `chat` | c464683f; release | 94502 | 11.9; 11.9 | 203; 207 | 1.3; 1.4 | 0; 0 |
+| `agents` | c464683f; release | 94501; 94201 | 15.1; 14.7 | 206; 292 | 9.0; 10.2 | 0; 0 |
+| `no-directory` | c464683f | 94502 | 43.2 | 71 | 4.4 | 0 |
+| `rolling-losses` | c464683f; release | 94503; 94203 | 48.0; 48.1 | 122; 118 | 8.3; 8.2 | 0; 0 |
+| `large-stages` | c464683f; release | 94503; 94101 | 7.1; 7.5 | 1,420; 388 | 44.3; 25.9 | 0; 0 |
+| `whole-zone` | c464683f; release | 94503; 94101 | 54.5; 50.4 | 182; 219 | 21.9; 21.9 | 0; 13 |
+| `real-bytes` | Logged; release | 94101 | 0.85; broken by a late first token | 8,184 | 27.7 | 0; 0 |
+
+Only `real-speed` had refusals: 106 in the logged run, 447 to 2,900 in those of 461ac3c0, and 2 to 2,460 in four of the release's.
+
 ## Goals
 
-Misses are bold. A figure marked "earlier" was not repeated, and is of an older commit or another host.
+"Now" is the second round where it has a run, and otherwise the first. Misses are bold. A figure marked "earlier" was not repeated, and is of an older commit or another host.
 
 | Subject | Goal | The release | Now | Cause of a miss |
 | --- | --- | --- | --- | --- |
-| A zone loses power | 450 ms | 1,132 to 1,220 | 405 to **591** | Not traced |
-| Is cut off | 450 ms | 395 to 1,118 | 342 to 382 | |
-| Is short of CPU | 450 ms | 716 to 1,929 | **588 to 668** | Not traced |
-| Drains | 200 ms | 171 to 371 | 100 to 107 | |
-| Is killed | 300 ms | 516 to 868 | 241 to **1,035** | Not traced |
-| First tokens after those, p99 | 2,000 ms | Up to 10,010 | Met in 14 events of 15; **3,175** | Not traced |
-| `whole-zone` | 400; 500 ms | | **462**; 401 | Not traced; [late exits](catching-up.md) were seen before |
-| `rolling-losses`, `large-stages` | Their own | | Met, on one seed | |
-| `agents` | 150; 100; 400 ms | | Earlier: 54; 52; 210 | |
-| `machines-lost` | No worse | | Shorter worst waits; **7 to 9% more CPU**; first tokens' p99 **9 to 24% later** | Not traced |
-| `peak` | No worse | | Like waits; medians of **5% more CPU and memory** | Not traced |
-| `herd`, `chat`, other `machines-*` | No worse | | Not run | |
-| `no-directory` | Its own | Streams stop | Met but for a freeze: **426** ms against 400 | Not traced; earlier runs gave 264 to 304 |
+| A zone loses power | 450 ms | 1,132 to 1,220 | 333 to 378; first round up to **591** | It did not recur, and was not traced |
+| Is cut off | 450 ms | 395 to 1,118 | 344 to 411 | |
+| Is short of CPU | 450 ms | 716 to 1,929 | **559; 995; 1,683** | Up to 622: starved machines are slow to report and to hand back. The two longest were not traced |
+| Drains | 200 ms | 171 to 371 | 79 to 192 | |
+| Is killed | 300 ms | 516 to 868 | 205; 270; **331**; first round up to **1,035** | Probably standbys that an earlier drain left in one zone |
+| First tokens after those, p99 | 2,000 ms | Up to 10,010 | Met in 14 events of 15; **3,729** | Not traced; the host withheld CPU |
+| `whole-zone` | 400; 500 ms | 972; 1,494 | **612; 1,369**; first round **462**; 401 | Late exits and busy survivors; survivors that answer late stretch the timeout |
+| `rolling-losses` | Its own | Two of four missed | Met in both rounds | |
+| `large-stages` | 150; 300; 100 ms | 1,081; 1,247; 19 | 50; 300; **198**, at **3.7 times the CPU**; first round met | Not traced; two thirds of the CPU was the kernel's |
+| `agents` | 150; 100; 400 ms | 155; 175; 304 | 52; 86; 242; first tokens after the drain **514** against 500 | Not traced |
+| `machines-lost` | No worse | | Shorter worst waits; **7 to 9% more CPU**; first tokens' p99 **9 to 24% later** | Probably [the store's thread](quick-exits.md#what-that-thread-cost), since mended; not run again |
+| `peak` | No worse | | Like waits; medians of **5% more CPU and memory** | Perhaps the same for the CPU; not run again |
+| `herd`, `chat` | No worse | | Every goal met at the same CPU, in one pair each | |
+| Other `machines-*` | No worse | | Not run | |
+| `no-directory` | Its own | Streams stop | Met but for a freeze: **420** ms against 400; first round **426** | Not traced; earlier runs gave 264 to 304 |
 | A node's cost, from 160 to 2,000 stages | Within 20% | Grows | Earlier, simulated: [2 to 17%](dividing-into-cells.md) | |
 | Prefix hits, against one cell's | 95% | | Earlier: 99% | |
 | Packets added by churn | 15% | Earlier: up to 58% | Earlier: 13% at full size; **missed** [in the simulator](batches-under-churn.md) | Scattered streams come home slowly |
 | A token's CPU at proxy and gateway | 43 µs | Earlier: 64 | Earlier: [35 to **46**](front-door.md) | |
 | 1,000 stages on one host | 1 s | Earlier: 2.3 | Earlier: **1.6** | Not traced; 30 stages share a core |
-| Full size: churn; a machine; a zone | 200; 400; 1,000 ms | | Earlier: **372; 621 to 739; 1,342** | [Not traced](full-size-run.md); the calm had 806 |
-| Full size: no directory | No wait or refusal | | Earlier: **1,844 ms; 2,632 refused** | Needless moves, since fixed |
-| `real-bytes` | Its own | | **Four of five waits missed** | Probably [long calls, fresh pages and the disk](real-sizes.md) |
+| Full size: churn; a machine; a zone | 200; 400; 1,000 ms | | 84e2a07b: **1,812; 1,344 to 6,136; 1,768**, and **3,255 refused** | Probably [starved gateways, and late verdicts](full-size-run.md) |
+| Full size: no directory | No wait or refusal | | 84e2a07b: 316 and 353 ms, where the calm had 512; none refused | |
+| `real-bytes` | Its own | All five missed, and the 5 s | **Four of five waits missed** | The worst waits come with no move, so probably from [calls shared with prompts](real-sizes.md) |
 | First token of 32,768 positions | 3.06 s | Earlier: 14.3 | **4.03**; 2.93; 2.96; **3.16**; 2.97 | A first prompt pays for growing calls and fresh pages |
 | A Python call | 0.44 ms | Earlier: 3.8 to 5.4 | **0.57; 0.51; 0.56** | [Python's time for each step](shared-memory.md) |
 | Links and copies, GB/s a core | 1.75 | Earlier: 0.45 to 0.75 | Earlier: **0.55** | The kernel's TCP alone allows 1.4 |
@@ -69,4 +95,4 @@ Misses are bold. A figure marked "earlier" was not repeated, and is of an older 
 | Over the best library, at 64 B | Twice | Earlier: 1.67 times | Not run | |
 | Exact answers, against inexact | At most twice | Earlier: up to ten times | Earlier: [up to 1.2 times](exact-batches.md) on one thread | |
 | Against Dynamo and Ray Serve | Twice as good on each row | | [Met](../docs/comparison.md) for a freeze and, with the proxy, a front end's loss; **level elsewhere** | The other waits are near one token's time for all |
-| Unused service features, in `real-speed` | Under 2% | | Not run. Earlier: none for [usage records](usage-records.md) alone | |
+| Unused service features, in `real-speed` | Under 2% | 35.5 to 37.6 µs | 35.2 to 36.7 µs; but **longer waits at the p99**, in all four pairs | Not traced |
