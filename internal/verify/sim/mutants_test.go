@@ -123,6 +123,8 @@ var mutants = []struct {
 	}},
 	{"preemption at rest", audit.StepOnce, []patch{
 		{"gateway/owner/preemption.go", "max(at, first.at, first.length) <= g.passed()", "true"},
+		// Kept results would otherwise make up for it.
+		{"stage/holder/reuse.go", "return h.keptForReturn(m)", "return nil"},
 	}},
 	{"names of one key", "its key had stored none", []patch{
 		{"gateway/owner/names.go", `fmt.Appendf(nil, "client %q", r.Client)`, "nil"},
