@@ -2,17 +2,19 @@
 
 The cases are 161 scripts, kept outside this repository. Each shows one fault of an earlier version on real processes. They ran four at a time on four cores of a busy host.
 
-| Section | Cases | 605aeaa0: right as written | Right once adapted |
-| --- | --: | --: | --: |
-| 1. Wrong answers and lost data | 31 | 30 | 1 |
-| 2. Steps that run twice | 9 | 9 | |
-| 3. Security | 24 | 24 | |
-| 4. Requests fail, or a cluster does not come back | 47 | 40 | 7 |
-| 5. Waits of over 5 s | 14 | 11 | 3 |
-| 6. Other promises | 17 | 17 | |
-| 7. Open in 4184008 | 19 | 18 | 1 |
+| Section | Cases | 605aeaa0: right as written | Right once adapted | c464683f, the last code: right |
+| --- | --: | --: | --: | --: |
+| 1. Wrong answers and lost data | 31 | 30 | 1 | 31 |
+| 2. Steps that run twice | 9 | 9 | | 9 |
+| 3. Security | 24 | 24 | | 24 |
+| 4. Requests fail, or a cluster does not come back | 47 | 40 | 7 | 47 |
+| 5. Waits of over 5 s | 14 | 11 | 3 | 13 |
+| 6. Other promises | 17 | 17 | | 17 |
+| 7. Open in 4184008 | 19 | 18 | 1 | 19 |
 
-The three adapted cases about memory, and `few-replicas-killed-collapse`, ran on 1eb29f75. `standby-stays-on-same-machine` failed in its set-up once, since its stream was not on the expected machine. That was not traced, and a second run was right.
+The one failure is the known issue `hung-call-holds-bystanders`: two or three of 24 streams wait 23 to 25 s, and all complete. It showed in 4 of 5 runs of c464683f, 0 of 3 of 605aeaa0 and 1 of 6 of 4184008. So it may have become likelier. That was not traced.
+
+In the earlier round, the three adapted cases about memory, and `few-replicas-killed-collapse`, ran on 1eb29f75. `standby-stays-on-same-machine` failed in its set-up once, since its stream was not on the expected machine. That was not traced, and a second run was right.
 
 ## What was adapted
 
@@ -39,6 +41,7 @@ No verdict's limit was changed.
 | 68a2391d | 113; 9 | 847; 11 | 874; 14 | 16; 48 | 4; 13 |
 | Waiting for a late jury | 339 | 856 | 882 | 13 | 0 |
 | And for a fleet that is behind, 1eb29f75 | 301; 200 | 861; 873 | 878; 877 | 14; 15 | 0; 0 |
+| c464683f | 373 | 889 | 866 | 14 | 0 |
 
 **Cause.** The directory and the juries are late together, so gateways' leases lapse. A gateway then became a guest after 0.4 s. That remade its links to all stages, and stages with no lease followed it and claimed their names again. This work made the other juries later. 4184008 only waited.
 
@@ -48,4 +51,4 @@ No verdict's limit was changed.
 
 With 240 stages, 18 gateways and 900 streams, one gateway still lost its lease, and the fleet was back as soon.
 
-**Still worse than 4184008.** In the depth of the shortage the fleet makes 1 to 16 tokens a second, where that made 75 to 222. This was not traced.
+**Still worse than 4184008.** In the depth of the shortage the fleet makes 1 to 20 tokens a second, where that made 75 to 222. This was not traced.
