@@ -80,3 +80,16 @@ These were argued, and not built.
 A resume passes over an overdue holder that its cursor does not name, if the stage is otherwise accounted for. Steps run again if the client had missed a failover to that very holder. A resume that comes over 5 s after a hang-up is still a new request.
 
 Guests that started with no directory are introduced too, but only by a holder that the asking gateway knows. If a cell has none left, a resume in another cell misses its state. That is the known issue `cell-of-guests-redoes-step`.
+
+## Fresh seeds on c464683f
+
+From seed 20,000,000, the simulator ran 300,000 seeds in its usual modes, and 20,000 in each of `tiers`, `cells`, `resumes`, `forks`, `juries`, `flaws` and `troubled zones`. `long histories` was not run. Six of the 440,000 failed, and none gave a wrong token. All six are unfixed, and only the fourth is near a listed issue. [The search before it](fresh-seeds.md) says which known issues the simulator excuses.
+
+| Seed | What happens |
+| --- | --- |
+| 20017363, resumes | Steps run twice. Two cuts of the only gateway come 0.8 s apart, and its links come back one by one. It gives up two healthy stages, whose outputs it has lacked for 2 s |
+| 20096952 | One step runs twice. A stage's only replica leaves as its drain times out, and a client then resumes. Probably that client had missed its last token. The checker finds no promise broken |
+| 20007447, tiers | Under faults that last an hour, a client still has no ending when the run's time is up. It completes 3 s after they heal |
+| 20124561 | A bad request whose client resumes ends five processes, and not four |
+| 20041799 | After a call of 15 s, a stage keeps a binding for 90 ms, where 10 ms are allowed |
+| 20147329 | After a call of 16 s, a stage keeps a binding for 23 s more |
