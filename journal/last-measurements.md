@@ -92,7 +92,7 @@ Only `real-speed` had refusals: 106 in the logged run, 447 to 2,900 in those of 
 | Links and copies, GB/s a core | 1.75 | Earlier: 0.45 to 0.75 | Earlier: **0.55** | The kernel's TCP alone allows 1.4 |
 | CPU that TLS adds | 15% | Earlier: 40% | Earlier: 1 to 9% | |
 | `peak`'s memory | 14 GiB | 14.3 to 14.9 | **14.5 to 15.8** | Not traced |
-| Over the best library, at 64 B | Twice | Earlier: 1.67 times | Not run | |
+| Over the best library, at 64 B | Twice | Earlier: 1.67 times | Two runs of 1 s on three cores of a busy host: **1.72; 0.99** times the steps a second, and **1.37; 0.75** times the steps for the same CPU | Not traced. Two attempts on 32 cores gave no figure for baton |
 | Exact answers, against inexact | At most twice | Earlier: up to ten times | Earlier: [up to 1.2 times](exact-batches.md) on one thread | |
 | Against Dynamo and Ray Serve | Twice as good on each row | | [Met](../docs/comparison.md) for a freeze and, with the proxy, a front end's loss; **level elsewhere** | The other waits are near one token's time for all |
 | Unused service features, in `real-speed` | Under 2% | 35.5 to 37.6 µs | 35.2 to 36.7 µs; but **longer waits at the p99**, in all four pairs | Not traced |

@@ -16,6 +16,9 @@ import (
 // startLimit bounds the wait for a name, and for a first route.
 const startLimit = 30 * time.Second
 
+// retryAfter is how long a stream waits after a refusal.
+const retryAfter = 10 * time.Millisecond
+
 // batonNode has default settings, but logs only trouble.
 func batonNode(directory string) baton.Node {
 	slog.SetLogLoggerLevel(slog.LevelError) // the end of a run kills the stages
@@ -68,8 +71,14 @@ func (d *driver) consume(gateway *baton.Gateway) {
 	generations := make([]int64, d.Streams)
 	for index := range due {
 		request := baton.Request{Prompt: []baton.Token{prompt(index, generations[index])}, MaxTokens: generationTokens}
+		stream, err := gateway.Generate(context.Background(), request)
+		if errors.Is(err, baton.ErrOverloaded) { // dense traffic fills the stages. The wait counts against baton
+			time.AfterFunc(retryAfter, func() { due <- index })
+			continue
+		}
+		check(err)
 		generations[index]++
-		stream, more := must(gateway.Generate(context.Background(), request)), true
+		more := true
 		stream.Notify(func() {
 			tokens, err := stream.Take()
 			for i := 0; more && i < len(tokens); i++ {
