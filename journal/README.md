@@ -134,6 +134,8 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [The sixth check of the promises](promise-check-6.md)
 - [The seventh check of the promises](promise-check-7.md)
 - [The eighth check of the promises](promise-check-8.md)
+- [The ninth check of the promises](promise-check-9.md)
+- [The last checks](last-checks.md)
 
 ## Measurements
 
