@@ -129,10 +129,13 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [The fourth check of the promises](promise-check-4.md)
 - [The scenes that broke promises](three-scenes.md)
 - [Checking the tests that a redesign changed](checking-changed-tests.md)
+- [Tests on a busy machine](tests-on-a-busy-machine.md)
 - [The fifth check of the promises](promise-check-5.md)
 - [The sixth check of the promises](promise-check-6.md)
 - [The seventh check of the promises](promise-check-7.md)
 - [The eighth check of the promises](promise-check-8.md)
+- [The ninth check of the promises](promise-check-9.md)
+- [The last checks](last-checks.md)
 
 ## Measurements
 
@@ -149,6 +152,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [2,000 stages and 100,000 streams](full-size-run.md)
 - [Figures of earlier commits](earlier-figures.md)
 - [The goals, and what was measured](last-measurements.md)
+- [What the longest waits after a zone's loss are made of](tracing-the-misses.md)
 - [The last run of the cases](last-cases.md)
 
 ## The code and the manual
