@@ -63,7 +63,7 @@ So such an engine still waits longer than on 4184008. Letting suspects go first 
 
 ## The witness
 
-It was adapted as [before](last-checks.md#the-witness): a state may run again if the gateway reports a move back to its process. On 5b41de63, 26 of 28 scenes pass. `exit-restarts` and `panic` fail as they did, for the number of processes that a bad request is tried on.
+It was adapted as [before](last-checks.md#the-witness): a state may run again if the gateway reports a move back to its process. On 5b41de63, 26 of 28 scenes pass. `exit-restarts` and `panic` fail as they did, for the number of processes that a bad request is tried on. On 7e4e54d1, which has both fixes, 25 pass. There `hang` also made three streams wait 23 s, which is `hung-call-holds-bystanders`.
 
 ## The runs of the scenes
 
@@ -77,3 +77,11 @@ It was adapted as [before](last-checks.md#the-witness): a state may run again if
 | ff0bc0b4 | 9462 | All | 1 | `ends`, `five-seconds` and `refusals`. Too few hidden resets were judged |
 | ff0bc0b4 | 9462 | The eight that had failed, as a control | Under 2.5 | Five refusals in `unlucky`, and the rule's mistake |
 | ff0bc0b4 | 9462 | `unlucky`, likewise | 5 | None |
+| c464683f | 8231 | All | 2.5, shared with a test suite | `five-seconds` once, and 19 refusals |
+| c464683f | 8231 | `long` and `unlucky`, as a control | 7 | None |
+| c464683f | 8232 | All | 2.5 | None |
+| c464683f | 8234 | All | 3.5 | None |
+
+c464683f is the final code, and was judged with the mended rule. So two of three fresh seeds pass, with all 29 promises tried and the upgrade from 4184008. They had 40,659 requests and 812 faults, and the longest wait with no excuse was 2.5 s.
+
+Seed 8231 stands as a failure. Its prompt of 129,572 tokens took 6.1 s longer than alone. But it was a quarter slower already before the kill, and its stages moved eight times for being slow. The refusals were all in `unlucky`, and began before any fault.
