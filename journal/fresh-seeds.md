@@ -25,7 +25,7 @@ Seeds from 5,000,000 up were run in every mode of the simulator, and each failur
 | 5413461, tiers | A binding was lost with its link, and its holder kept it. After a preemption the stream ran there again, as an heir may | A return is judged as that heir would be |
 | 5335452 | A fleet's only stage was isolated, which was taken for a cut of its gateways | A cut says whether it was aimed at a stage |
 | 5022581, 5093321 | A stage heard of a stream's end seconds after the last fault had healed | Its 30 s count from then |
-| 5209650 | A last stage halted with no heir, and a client then lost its last token on the way | The count of redone steps is not held to 0 in such a run. The checker still judges each |
+| 5209650 | A last stage halted with no heir, and a client then lost its last token on the way. That is no false alarm, but `halt-and-resume-redo-step` | The count of redone steps is not held to 0 in such a run. The checker still judges each |
 | 5203599, tiers | Batch work waited for minutes, and ticks used up the limit on events | The limit grows with the time that such a run gets |
 
 ## Known issues that seeds meet

@@ -83,7 +83,7 @@ Guests that started with no directory are introduced too, but only by a holder t
 
 ## Fresh seeds on c464683f
 
-From seed 20,000,000, the simulator ran 300,000 seeds in its usual modes, and 20,000 in each of `tiers`, `cells`, `resumes`, `forks`, `juries`, `flaws` and `troubled zones`. `long histories` was not run. Six of the 440,000 failed, and none gave a wrong token. All six are unfixed, and only the fourth is near a listed issue. [The search before it](fresh-seeds.md) says which known issues the simulator excuses.
+From seed 20,000,000, the simulator ran 300,000 seeds in its usual modes, and 20,000 in each of `tiers`, `cells`, `resumes`, `forks`, `juries`, `flaws` and `troubled zones`. `long histories` was not run. Six of the 440,000 failed, and none gave a wrong token. All six are unfixed, and the second is probably `halt-and-resume-redo-step`. [The search before it](fresh-seeds.md) says which known issues the simulator excuses.
 
 | Seed | What happens |
 | --- | --- |
