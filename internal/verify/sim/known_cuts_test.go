@@ -60,8 +60,9 @@ func TestKnownAResumeRedoesAStepOfAStageThatHaltedWithNoPeer(t *testing.T) {
 	c.hangUp(time.Second)
 	leaving.drainWithin(time.Millisecond)
 	s.await("it to leave", func() bool { return leaving.dead })
+	s.runFor(time.Second)
 	s.join(1)
 	s.runFor(time.Second)
 	c.connect()
-	known.Fails(t, "halt-and-resume-redo-step", atMost("redone steps", s.finish().RedoneSteps, 0))
+	known.Fails(t, "halt-and-resume-redo-step", atMost("steps that ran again", s.finish().RedoneSteps, 0))
 }

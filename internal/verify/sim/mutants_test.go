@@ -151,6 +151,7 @@ var mutants = []struct {
 var mutantModes = map[string]string{
 	"jurors' verdict": juriesMode.name, "checksum of an inexact model's tokens": forksMode.name,
 	"patience of a search": resumesMode.name, "route at both ends": "meddling", "notes in copies": "meddling", "notes of a rebuild": "meddling",
+	"preemption at rest": "meddling", // where memory is short it can preempt for ever, and that record takes too long to check
 }
 
 // A policy's mutant keeps every promise of safety, and makes users wait. So a test catches it, and not the checker.
