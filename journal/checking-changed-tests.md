@@ -122,3 +122,18 @@ With those four excuses switched off, CI's 23,500 seeds still pass, so they hide
 | A last stage that halted before a resume | 1 of the 5,937 seeds that must redo no step |
 
 The last one lifts the count for the whole run, and not for one stream. It has no row among the known issues. The adapted cases of [the last cases](last-cases.md) change no limit of a verdict. But two are scaled to four cores, and five add a step that makes their fault reachable or gives the operator's command, so those are not the original cases.
+
+## The mutant "preemption at rest"
+
+Its test failed after 20f6a137, so 8dd64927 also removes a stream's return to its kept results. **The test is as strict as before, and the checker did not go blind.** But that commit's reason, that kept results hid the fault, is wrong. The test had reached its limit of ten minutes inside the checker. This is seed 418:
+
+| Removed | Generations | Steps redone | Verdict | Time |
+| --- | --: | --: | --- | --: |
+| The wait for rest, before 20f6a137 | 21 | 6 | A step ran twice | 0.1 s |
+| Both, on 8dd64927 | 21 | 6 | A step ran twice | 0.1 s |
+| Only the wait for rest | 25,937 | 2 | A step ran twice | 360 s |
+| Only the return to kept results | 16 | 1 | Passes, as seeds 0 to 499 all do | |
+
+So the second patch does not fail the test by itself. With only the first, seed 5 with tiers also shows a step run twice.
+
+The checker is still slow for a stream of thousands of generations, since it compares each with every earlier one.

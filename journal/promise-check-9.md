@@ -11,7 +11,9 @@ The seventh check's program was lost, and two of its failures had never been tra
 | With no directory, a guest gateway was drained as it woke from a pause. One request failed as `stalled` | 94411654 | Fixed. A scene written for it did not repeat it in six runs, so only the fix's own test shows that |
 | In cells, a gateway dropped a healthy stage of another cell as the directory returned, and steps ran twice. It knew that stage only by hearsay | 68a2391d | Fixed. It showed in two of seven runs before, and in none of eight after |
 
-With a lone gateway, the first fault ran steps twice for 14 requests and `baton audit` passed the record. It counted 42 redone steps, and 42 failovers that no fault explained. Why it excused them was not traced.
+With a lone gateway, the first fault ran steps twice for 14 requests and `baton audit` passed the record. It counted 42 redone steps, and 42 failovers that no fault explained. A second run on dfc969ef gave the same counts, and was traced. The audit of 8dd64927 passes it too.
+
+The first guess was that a stage's `Leaving` passed for an exit, but the record has none. The stages freed their results as they started anew. The gateway recorded the losses, and ended the generation before any heir ran a step. The audit asks for a loss's cause only when an heir repeats the step. Its rules for a resume leave out a binding that was both lost and freed. That is `audit-misses-loss-before-resume`. No stricter rule was tried. The simulator has the same checker, so it shares the gap.
 
 ## How a repeat is judged
 
