@@ -12,7 +12,7 @@ The cases are 161 scripts, kept outside this repository. Each shows one fault of
 | 6. Other promises | 17 | 17 | | 17 |
 | 7. Open in 4184008 | 19 | 18 | 1 | 19 |
 
-The one failure is the known issue `hung-call-holds-bystanders`: two or three of 24 streams wait 23 to 25 s, and all complete. It showed in 4 of 5 runs of c464683f, 0 of 3 of 605aeaa0 and 1 of 6 of 4184008. So it may have become likelier. That was not traced.
+The one failure is the known issue `hung-call-holds-bystanders`: two or three of 24 streams wait 23 to 25 s, and all complete. It showed in 4 of 5 runs of c464683f, 0 of 3 of 605aeaa0 and 1 of 6 of 4184008. So it may have become likelier. That was not traced. With a longest call of 2 s declared, all six runs were right, and their longest waits were 2.2 to 3.7 s.
 
 In the earlier round, the three adapted cases about memory, and `few-replicas-killed-collapse`, ran on 1eb29f75. `standby-stays-on-same-machine` failed in its set-up once, since its stream was not on the expected machine. That was not traced, and a second run was right.
 
