@@ -31,6 +31,7 @@ func (h *Holder) watchOwners(passed time.Duration, now clock.Time) {
 			h.config.Logger.Warn("a gateway is silent; freeing its state", "gateway", o.link.Peer().Name, "bindings", o.bindings)
 			h.setAbsent(o, true, now)
 			h.keepOnlyResults(o, now)
+			h.job.outlastedOwner = h.running
 		case !o.absent:
 		case o.link.Acknowledged(o.absentAt) && o.link.Unproven(now) < 0:
 			h.setAbsent(o, false, now)
@@ -108,6 +109,18 @@ func (h *Holder) keepOnlyResults(o *owner, now clock.Time) {
 		}
 		if !b.dropped {
 			h.countResults(b, b.claimed-h.deliveredBytes(b))
+		}
+	}
+}
+
+// freeUnattended frees the state that a job was using when its owner became absent.
+func (h *Holder) freeUnattended(job *Job, now clock.Time) {
+	if !job.outlastedOwner {
+		return
+	}
+	for _, o := range h.owners {
+		if o.absent {
+			h.keepOnlyResults(o, now)
 		}
 	}
 }

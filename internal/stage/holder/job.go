@@ -40,6 +40,7 @@ type Job struct {
 	level                  wire.Level // the highest of its steps
 	watched                bool       // owners are told of it before it runs
 	untimed                bool       // it has a canary too, or the process was frozen meanwhile
+	outlastedOwner         bool       // one became absent while it ran
 	expected               time.Duration
 	startedAt              clock.Time
 }
@@ -196,6 +197,7 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 		h.finishTransfer(&job.transfers[i], now)
 	}
 	h.announceEnd()
+	h.freeUnattended(job, now)
 	h.evictBatch(0, now)
 	h.scheduler.Finished(took, failed || job.untimed, now)
 	clear(job.closing)
