@@ -88,20 +88,30 @@ func (s *Gateway) pass(p *plan, length int) {
 	p.record = nil
 }
 
-// Unrouted leaves the failures of a generation that did not complete for its resume or its retry.
+// Unrouted leaves the failures that a generation has not got past for its resume or its retry.
 func (s policy) Unrouted(g *owner.Generation, completed bool, now clock.Time) {
 	p := planOf(g)
 	s.endSearch(g)
 	s.passFailures(g)
 	switch {
 	case p.record.Clean():
-	case completed:
+	case completed && !s.outranFailure(g):
 		s.pass(p, s.config.Spec.MaxPositions+1)
 	default:
 		s.noteLastCalls(g, now)
 		p.record.Leave(p.tag)
 		s.share(p.record)
 	}
+}
+
+// outranFailure reports whether the latest token had passed some stage before that failed, and so says nothing of the failure.
+func (s *Gateway) outranFailure(g *owner.Generation) bool {
+	for stage := range s.config.Spec.Stages {
+		if b := g.Current(stage); planOf(g).record.Count(stage) > 0 && (b.Lost() || b.Unproven()) {
+			return true
+		}
+	}
+	return false
 }
 
 // noteLastCalls counts the holders of a suspect that is leaving as lost, until they are heard working.

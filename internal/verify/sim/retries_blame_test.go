@@ -305,3 +305,22 @@ func TestARetryDuringTheLastTryGetsNoFifthProcess(t *testing.T) {
 		s.expect(s.exits == maxRepeats, "seed %d: it ended %d processes", seed, s.exits)
 	}
 }
+
+// The last token had passed the first stage before that was killed, and its client misses it. Only rebuilds crash.
+func TestALastTokenThatWasOnItsWayClearsNoFailure(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, func(s *setup) { s.stepDelay = 100 * time.Millisecond })
+	c := s.newClient(0, 20, 4)
+	s.poison(c, 0, 5, crashes).onSpared = func(*process) {}
+	s.awaitTokens(c, 3)
+	first, stream := s.at(c, 0), c.stream
+	s.next(record.Stepped, 1)
+	c.stream = nil
+	s.after(restartDelay, s.crash(first, betweenTurns, false, false))
+	s.await("its end", func() bool { return stream.ended })
+	s.expect(s.exits == 2, "%d rebuilds had crashed by then", s.exits)
+	s.runFor(3 * time.Second)
+	c.connect()
+	s.verdict()
+	expectNil(t, beyond(s.exits, 3))
+}
