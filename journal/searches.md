@@ -83,13 +83,14 @@ Guests that started with no directory are introduced too, but only by a holder t
 
 ## Fresh seeds on c464683f
 
-From seed 20,000,000, the simulator ran 300,000 seeds in its usual modes, and 20,000 in each of `tiers`, `cells`, `resumes`, `forks`, `juries`, `flaws` and `troubled zones`. `long histories` was not run. Six of the 440,000 failed, and none gave a wrong token. All six are unfixed, and the second is probably `halt-and-resume-redo-step`. [The search before it](fresh-seeds.md) says which known issues the simulator excuses.
+From seed 20,000,000, the simulator ran 300,000 seeds in its usual modes, and 20,000 in each of `tiers`, `cells`, `resumes`, `forks`, `juries`, `flaws` and `troubled zones`. `long histories` was not run. Six of the 440,000 failed, and none gave a wrong token. [The search before it](fresh-seeds.md) says which known issues the simulator excuses.
 
-| Seed | What happens |
-| --- | --- |
-| 20017363, resumes | Steps run twice. Two cuts of the only gateway come 0.8 s apart, and its links come back one by one. It gives up two healthy stages, whose outputs it has lacked for 2 s |
-| 20096952 | One step runs twice. A stage's only replica leaves as its drain times out, and a client then resumes. Probably that client had missed its last token. The checker finds no promise broken |
-| 20007447, tiers | Under faults that last an hour, a client still has no ending when the run's time is up. It completes 3 s after they heal |
-| 20124561 | A bad request whose client resumes ends five processes, and not four |
-| 20041799 | After a call of 15 s, a stage keeps a binding for 90 ms, where 10 ms are allowed |
-| 20147329 | After a call of 16 s, a stage keeps a binding for 23 s more |
+| Seed | What happened | Cause | Outcome |
+| --- | --- | --- | --- |
+| 20017363, resumes | Two healthy stages were given up, and ten steps ran twice | Two cuts of the only gateway came 0.8 s apart, and its links to those stages stayed down through both, for 2.2 s. A cut starts a suspect's 1.7 s anew only if the gateway hears nobody for two permits, here 480 ms. The second left a gap of 315 ms | Open: `brief-cuts-redo-steps` |
+| 20096952 | One step ran twice | A first stage's only replica left as its drain timed out. The gateway had three tokens, and the client resumed with two. The simulator excused that only at a last stage | It is `halt-and-resume-redo-step` |
+| 20007447, tiers | A client had no ending after an hour | Every link lost, repeated and reordered frames for that hour, with a window of one position, and there were 1,933 failovers. A batch request got a new position every few minutes, and completed 3 s after the fault | No promise is broken, since batch work may go ten minutes with no progress. The run's limit was not raised, so the seed still fails |
+| 20124561 | A bad request ended five processes, and not three | Only its rebuilds crashed. After two of those, its last token arrived, which had passed that stage earlier. Completing cleared its record. The client had missed that token, and its resume began with no failures | Fixed: a completion clears the record only if a position has passed each failed stage since |
+| 20041799, 20147329 | State outlived a call of 15 s by up to 110 ms, where 10 ms are allowed | Its gateway's session had fallen silent during the call, and the state was freed only at the next look at owners. In the second seed the results then stayed for 23 s, as they should | Fixed: it goes with the call |
+
+Two fixes for the first were argued, and not built. A shorter gap would also break the contact of a gateway whose few holders are merely late. Starting the time anew whenever another link comes back would let one flapping link keep work on an unreachable stage for ever. Both trade a repeated step for the 5 s.

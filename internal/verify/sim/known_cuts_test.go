@@ -32,6 +32,30 @@ func TestKnownAResumeAtAMuteGatewayRedoesAStep(t *testing.T) {
 	known.Fails(t, "mute-gateway-redoes-step", atMost("steps that ran again", s.stepsAgain(), 0))
 }
 
+// stepsAgainAfterTwoCuts cuts the gateway off twice, and one link stays down from the first cut until after the second.
+func stepsAgainAfterTwoCuts(t *testing.T, second time.Duration) int {
+	t.Helper()
+	s := newScript(t)
+	c := s.streaming(20)
+	gateway, last, all := s.gateway(), s.at(c, 2), s.stagesWhere(anyStage)
+	s.next(record.Stepped, 2)
+	heal := s.part(gateway, []*process{last})
+	s.after(10*time.Millisecond, s.part(gateway, all))
+	s.runFor(time.Second)
+	s.after(second, s.part(gateway, all))
+	s.after(second+linkSpread, heal)
+	s.awaitClients()
+	s.expect(c.err == nil && len(s.problems) == 0, "it ended with %v: %q", c.err, s.problems)
+	return s.stepsAgain()
+}
+
+// Only a cut of over two permits starts a silent holder's time anew.
+func TestKnownASecondBriefCutOfAGatewayRedoesAStep(t *testing.T) {
+	t.Parallel()
+	expectNil(t, atMost("steps that ran again after a longer cut", stepsAgainAfterTwoCuts(t, 400*time.Millisecond), 0))
+	known.Fails(t, "brief-cuts-redo-steps", atMost("steps that ran again", stepsAgainAfterTwoCuts(t, 100*time.Millisecond), 0))
+}
+
 // The first gateway hears neither the hang-up nor its holder, and the resume has not asked the newcomer.
 func TestKnownAStreamRunsBesideItsResumeOnANewcomer(t *testing.T) {
 	t.Parallel()
