@@ -126,11 +126,11 @@ func TestStateThatALongCallHasKeptPastItsTimeIsFreedWithThatCall(t *testing.T) {
 // A call may end just before the holder's next look at its owners, so several lengths are tried.
 func TestASilentGatewaysStateIsFreedWithTheLongCallThatUsesIt(t *testing.T) {
 	t.Parallel()
-	for i := range time.Duration(3) {
+	for i := range 3 {
 		s := newScript(t)
 		c := s.streaming(20)
 		gateway := c.stream.gateway
-		s.at(c, 0).engine.stuckFor = 17*time.Second + i*25*time.Millisecond
+		s.at(c, 0).engine.stuckFor = 17*time.Second + time.Duration(i)*25*time.Millisecond
 		s.next(record.Stepped, 0)
 		c.stream, c.done = nil, true
 		s.crash(gateway, betweenTurns, true, false)
