@@ -13,7 +13,7 @@ The seventh check's program was lost, and two of its failures had never been tra
 
 With a lone gateway, the first fault ran steps twice for 14 requests and `baton audit` passed the record. It counted 42 redone steps, and 42 failovers that no fault explained. A second run on dfc969ef gave the same counts, and was traced. The audit of 8dd64927 passes it too.
 
-The first guess was that a stage's `Leaving` passed for an exit, but the record has none. The stages freed their results as they started anew. The gateway recorded the losses, and ended the generation before any heir ran a step. The audit asks for a loss's cause only when an heir repeats the step. Its rules for a resume leave out a binding that was both lost and freed. That is `audit-misses-loss-before-resume`. No stricter rule was tried. The simulator has the same checker, so it shares the gap.
+The first guess was that a stage's `Leaving` passed for an exit, but the record has none. The stages freed their results as they started anew. The gateway recorded the losses, and ended the generation before any heir ran a step. The audit asked for a loss's cause only when an heir repeated the step. Its rules for a resume left out a binding that was both lost and freed. That was `audit-misses-loss-before-resume`. The checker now asks for the cause of each loss whose results a resume computes again. `TestALossNeedsACauseWhoeverRepeatsTheStep` shows that, and the old record was not checked again.
 
 ## How a repeat is judged
 

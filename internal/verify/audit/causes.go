@@ -21,6 +21,11 @@ func (c *Checker) failed(g *generation, b *binding) bool {
 	return b.cause == record.CallFailed || c.outOfReach(b.holder, g.owner, b.lost, b.cause == record.CutOff)
 }
 
+// lostForNothing reports whether an owner took a binding's holder for gone or cut off, though it was neither.
+func (c *Checker) lostForNothing(g *generation, b *binding) bool {
+	return (b.cause == record.Gone || b.cause == record.CutOff) && !c.outOfReach(b.holder, g.owner, b.lost, b.cause == record.CutOff)
+}
+
 // outOfReach reports whether an owner had a true cause to do without a holder at some time.
 // A dead link to another stage is one only if the holder was given up for that.
 func (c *Checker) outOfReach(holder, owner *Process, at clock.Time, deadLink bool) bool {

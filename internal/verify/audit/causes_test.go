@@ -378,3 +378,29 @@ func TestAHolderMayFreeAResultEarlyOnlyIfItWasSpoiled(t *testing.T) {
 		}
 	}
 }
+
+// A holder drops a result, and its owner records the loss.
+func TestALossNeedsACauseWhoeverRepeatsTheStep(t *testing.T) {
+	resume := func(s *scene) { s.resume(record.HandedOff, 0, 3); s.recompute(3) }
+	for name, repeat := range map[string]func(*scene){
+		"an heir":                             (*scene).redo,
+		"a resume":                            resume,
+		"a resume, before the heir has begun": func(s *scene) { s.bind(0, 4, 1); resume(s) },
+	} {
+		for _, cut := range []bool{false, true} {
+			s := newScene(Options{AllFaults: true})
+			s.token(1, 0)
+			s.step(record.Stepped, 0, 1, 0, 1)
+			if cut {
+				s.AddFault(Fault{PID: s.procs[1].pid, At: time.Unix(0, int64(s.now)), Cut: true})
+			}
+			s.do(1, record.Event{Kind: record.Freed, Binding: 1})
+			s.loseFor(record.Gone, 0, 1)
+			repeat(s)
+			s.end(record.Completed)
+			if r := s.Finish(s.now); (r.Broken[StepOnce] == 0) != cut || r.RedoneSteps != 1 {
+				t.Errorf("%s, with a cut: %v; got\n%v", name, cut, r)
+			}
+		}
+	}
+}

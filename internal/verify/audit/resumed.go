@@ -48,6 +48,9 @@ type relic struct {
 	spoiled bool
 	// forsaken is the end of its results, if its holder ended it only for want of news from its owner.
 	forsaken int32
+	// lostForNothing means that its owner took it for lost, with no fault to explain that. No heir had to rebuild its results from unread on.
+	lostForNothing bool
+	unread         int32
 	// An heir's rebuild is over once what it has produced reaches its resume point.
 	resume, produced int32
 	// handedOver means that its reader has had all its results.
@@ -87,7 +90,12 @@ func (c *Checker) remainsOf(g *generation) *remains {
 		if b.current != never && b.before == nil {
 			began = b.wasBound
 		}
+		var unread int32
+		if b.after != nil {
+			unread = int32(b.after.resume)
+		}
 		r.bindings = append(r.bindings, relic{
+			lostForNothing: c.lostForNothing(g, b), unread: unread,
 			stage: b.stage, number: b.number, instance: b.instance, reigned: b.current != never && b.after == nil && b.lost == never,
 			began: began, freed: b.wasFreed, stepped: b.stepped(), failed: c.failed(g, b), heir: b.heir, spoiled: b.spoiled,
 			dropped: b.dropped, forsaken: g.forsaken(b), resume: int32(b.resume), produced: b.reach(record.Produced, never), handedOver: b.after != nil && b.lost == never,
@@ -248,6 +256,15 @@ func dueRebuild(stage int, from int32, earlier *remains, selves []*remains) (end
 	return end
 }
 
+// checkLosses asks for the cause of each loss whose results a resume's binding has computed again, as checkRedone does for an heir.
+func (t *trial) checkLosses(b *binding, earlier *remains, from, end int32) {
+	for _, old := range earlier.bindings {
+		if again := max(from, old.unread); old.stage == b.stage && old.lostForNothing && again < min(old.stepped, end) {
+			t.fail(StepOnce, "%v stepped position %d again, whose result generation %x had lost with no fault", b, again, earlier.id)
+		}
+	}
+}
+
 func (t *trial) checkResumed(b *binding, selves []*remains) {
 	first := slices.IndexFunc(b.entries, func(e entry) bool { return e.kind == record.Stepped })
 	if first < 0 {
@@ -275,6 +292,7 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 		if earlier.hungUp && !t.endedByOwner(earlier, selves) {
 			abandoned = max(abandoned, min(left.letGo, end)-counted)
 		}
+		t.checkLosses(b, earlier, counted, end)
 		switch {
 		case t.legacyOf(earlier, b).kept > from:
 			t.fail(StepOnce, "%v stepped position %d again, though its holder had the result from before the resume", b, from)
