@@ -38,6 +38,14 @@ The first form handed every generation over abruptly, as the old one did. That r
 
 A binding could always use the inputs of a replaced source before it hands back. That would save two conditions. It was not built, because a slow machine would then keep a prompt for a whole window of inputs.
 
+## A token at the gateway is not yet at the client
+
+A stage with no peer left as soon as it was flushed. If the client's connection had just broken, its resume found no results, and up to 4 steps ran again in the test's scripts. That was `halt-and-resume-redo-step`.
+
+A halt already stayed 5 s for a stream that was known to be cut. It now also stays that long after the flush of one whose client can resume, unless an heir takes over first. No step runs again, and the simulator no longer excuses such runs. The cost is up to 5 s more of outage, if the only replica's successor starts only once it has left. A client that resumes after that still has the tokens that it missed computed again, like any late resume.
+
+Keeping only the last stage, which has the tokens, was tried first. The earlier stages then repeated 1 or 2 steps.
+
 ## What is left
 
 If a stage with no peer leaves more than 2.5 s before an earlier one, the earlier one stays until the later one has an heir or the streams have failed.

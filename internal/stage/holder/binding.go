@@ -85,7 +85,8 @@ type scheduling struct {
 type tenure struct {
 	announced         bool // its owner has been told of the call that it is in
 	yielding, yielded bool
-	flushed           bool // see wire.Flushed
+	flushed           bool       // see wire.Flushed
+	haltsUntil        clock.Time // how long a resume may come for the results of a flushed binding
 
 	resume    int // positions below it are rebuilds
 	limit     int // how far a rebuilding spare reads

@@ -30,5 +30,13 @@ func (b *binding) keepsHalt(now clock.Time) bool {
 	case b.owner == nil:
 		return b.role == wire.Current && now < b.retireUntil
 	}
-	return !b.flushed && !b.owner.absent
+	return (!b.flushed || now < b.haltsUntil) && !b.owner.absent
+}
+
+// takeFlushed goes by the first such message, since the owner sends one for each report.
+func (b *binding) takeFlushed(m *wire.Flushed, now clock.Time) {
+	if m.Linger && !b.flushed {
+		b.haltsUntil = now + lingerTime
+	}
+	b.flushed = true
 }

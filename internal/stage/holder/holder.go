@@ -238,7 +238,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Notes:
 		h.with(m.Binding, func(b *binding) { b.takeInputNotes(m.From, m.Notes) })
 	case *wire.Flushed:
-		h.with(m.Binding, func(b *binding) { b.flushed = true })
+		h.with(m.Binding, func(b *binding) { b.takeFlushed(m, now) })
 	case *wire.Unsubscribe:
 		h.unsubscribe(s, m.Pair)
 	case *wire.Permit:

@@ -9,8 +9,6 @@ const houndingLosses = 4
 
 type excuses struct {
 	launches map[uint64]*launch
-	// resumedWithoutHolder: a client resumed a generation whose last stage had lost its holder, and had no heir yet.
-	resumedWithoutHolder bool
 }
 
 // launch is one generation. Its slices go by stage, and current is 0 after a loss.
@@ -45,9 +43,6 @@ func (x *excuses) note(e *record.Event) {
 func (x *excuses) noteLaunch(e *record.Event) {
 	if x.launches == nil {
 		x.launches = map[uint64]*launch{}
-	}
-	if earlier := x.launches[e.Source]; earlier != nil && e.From == 0 && earlier.current[e.Value-1] == 0 {
-		x.resumedWithoutHolder = true
 	}
 	x.launches[e.Generation] = &launch{fresh: e.Source == 0, current: make([]uint64, e.Value), losses: make([]int, e.Value)}
 }

@@ -279,6 +279,46 @@ func TestATimedOutDrainKeepsResultsForAResume(t *testing.T) {
 	}
 }
 
+// The gateway has the stage's last token, and has yet to learn that the client never got it.
+func TestAHaltWithNoPeerKeepsResultsForAResume(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ stages, from, to int }{{1, 0, 1}, {3, 0, 1}, {3, 1, 2}, {3, 2, 3}, {3, 0, 3}} {
+		for _, noticed := range []time.Duration{time.Second, 10 * time.Second} {
+			t.Run(fmt.Sprintf("%+v, noticed after %v", test, noticed), func(t *testing.T) {
+				s := newScript(t, replicas(1), func(s *setup) { s.stages = test.stages })
+				c := s.streaming(20)
+				leaving := s.holdersOf(c)[test.from:test.to]
+				s.next(record.Stepped, 0)
+				c.hangUp(noticed)
+				timeOut(leaving)
+				s.runFor(3 * time.Second)
+				s.join(1)
+				s.runFor(time.Second)
+				c.connect()
+				left := func() bool { return !slices.ContainsFunc(leaving, func(p *process) bool { return !p.dead }) }
+				s.expect(s.runUntil(2100*time.Millisecond, left), "a stage has not left in time")
+				f := s.finish()
+				s.expect(f.RedoneSteps == 0, "measured: %d steps ran again", f.RedoneSteps)
+			})
+		}
+	}
+}
+
+func TestAHaltWithNoPeerWaitsOnlyWhileAResumeMayCome(t *testing.T) {
+	t.Parallel()
+	for resumable, limit := range map[bool]time.Duration{false: time.Second, true: 6 * time.Second} {
+		s := newScript(t, oneStage, replicas(1))
+		c := s.newClient(0, 20, 500)
+		c.request.Resumable = resumable
+		s.awaitTokens(c, 3)
+		leaving := s.at(c, 0)
+		leaving.drainWithin(time.Millisecond)
+		s.expect(s.runUntil(limit, func() bool { return leaving.dead }), "resumable: %v; the stage has not left in %v", resumable, limit)
+		s.join(1)
+		s.expectEachStepOnce(c)
+	}
+}
+
 func TestStreamsDoNotWaitForAHaltingStageToLeave(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, replicas(2), func(s *setup) { s.stages = 2 })

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/verify/known"
 )
 
@@ -48,21 +47,4 @@ func TestKnownAStreamRunsBesideItsResumeOnANewcomer(t *testing.T) {
 	s.awaitClients()
 	s.expect(c.err == nil && len(s.problems) == 0, "it ended with %v: %q", c.err, s.problems)
 	known.Fails(t, "stream-runs-beside-resume", atMost("steps that ran again", s.stepsAgainSince(0), 0))
-}
-
-// The stage leaves once the gateway has its last token, which the client never gets.
-func TestKnownAResumeRedoesAStepOfAStageThatHaltedWithNoPeer(t *testing.T) {
-	t.Parallel()
-	s := newScript(t, oneStage, replicas(1))
-	c := s.streaming(20)
-	leaving := s.at(c, 0)
-	s.next(record.Stepped, 0)
-	c.hangUp(time.Second)
-	leaving.drainWithin(time.Millisecond)
-	s.await("it to leave", func() bool { return leaving.dead })
-	s.runFor(time.Second)
-	s.join(1)
-	s.runFor(time.Second)
-	c.connect()
-	known.Fails(t, "halt-and-resume-redo-step", atMost("steps that ran again", s.finish().RedoneSteps, 0))
 }

@@ -5,6 +5,9 @@ var redoMutants = []policyMutant{
 	{"flush before a halting stage leaves", "TestTimedOutDrainsWithNoPeerWasteNoOutput", []patch{
 		{"gateway/owner/halt.go", " && b.generation.in.Cursor >= b.final", ""},
 	}},
+	{"a halt's wait for a resume", "TestAHaltWithNoPeerKeepsResultsForAResume", []patch{
+		{"stage/holder/halt.go", " || now < b.haltsUntil", ""},
+	}},
 	{"use of a halting stage's outputs before its heir takes over", "TestAStageUsesWhatItHasTakenBeforeItHandsBack", []patch{
 		{"stage/holder/reading.go", "b.settled() < m.At", "b.in.Cursor < m.At"},
 	}},

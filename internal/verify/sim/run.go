@@ -169,9 +169,7 @@ func (n *nemesis) judgeLosses(r *audit.Report) {
 	}
 	// A stream that is not resumable leaves nothing, and short memory need not keep the results of a completed one.
 	excused := w.memory < plenty || slices.ContainsFunc(w.clients, func(c *client) bool { return !c.request.Resumable && len(c.generations) > 1 })
-	// A stage that halted with no heir took with it the tokens that were still on their way to a client.
-	halted := w.haltedWithState && n.resumedWithoutHolder
-	if !halted && (r.RedoneSteps > r.AbandonedSteps || r.RedoneSteps > 0 && !excused) {
+	if r.RedoneSteps > r.AbandonedSteps || r.RedoneSteps > 0 && !excused {
 		w.problem("%d steps were redone, though nothing died, paused, failed or was cut off", r.RedoneSteps)
 	}
 	lost := n.lostWork > 0 || r.LostPositions > 0 && !w.haltedWithState
