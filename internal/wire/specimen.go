@@ -30,3 +30,16 @@ func (m *Specimen) fields(c *codec.Codec) {
 	c.Uint64(&m.Sampling.Seed)
 	c.String((*string)(&m.Sampling.Fields))
 }
+
+// Precedent tells an owner the first answer of a holder that is checked on specimens. Other holders have
+// theirs in the directory, where a user's prompt must not go.
+type Precedent struct {
+	Specimen Specimen
+	Answer   uint64
+}
+
+func (*Precedent) kind() uint8 { return kindPrecedent }
+func (m *Precedent) fields(c *codec.Codec) {
+	m.Specimen.fields(c)
+	c.Uint64(&m.Answer)
+}

@@ -94,6 +94,7 @@ const (
 	kindIdleTurns
 	kindCopyTurn
 	kindTurnSent
+	kindPrecedent
 )
 
 var makers = [...]func() Message{
@@ -114,6 +115,7 @@ var makers = [...]func() Message{
 	kindRelayed:   maker[Relayed],
 	kindPassed:    maker[Passed],
 	kindIdleTurns: maker[IdleTurns], kindCopyTurn: maker[CopyTurn], kindTurnSent: maker[TurnSent],
+	kindPrecedent: maker[Precedent],
 }
 
 func maker[T any, P interface {

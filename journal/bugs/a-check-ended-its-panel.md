@@ -10,4 +10,4 @@
 
 **What the fix broke.** An engine that takes no made-up input is admitted by such a check, on the start of a request. If its peers were lost while it computed, nobody was left to ask, and it got in with no comparison. The simulator had no such engines, so a review found this. With one sound peer and a flawed newcomer, 20 of 20 answers were wrong if the peer died, and 9 if it was silent for 4 s. A newcomer's peers are asked at once again, and none is wrong. That input has already been computed for a request, so it is unlikely to end them.
 
-Peers that are silent before the check still let it in, as they did before: `silent-peers-admit-newcomer`. It could wait for them, but with no directory a dead peer stays listed for hours.
+Peers that were silent before the check still let it in. [That is fixed too](../checks-on-real-input.md#when-all-peers-are-silent).

@@ -169,7 +169,8 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		o.unsubscribe(m.Pair)
 	case *wire.Report:
 		o.takeReport(p, m, now)
-	case *wire.Kept, *wire.IdleTurns, *wire.Warning, *wire.Crashed, *wire.Located, *wire.Introductions, *wire.Judged, *wire.CheckDue, *wire.Checked, *wire.Convictions:
+	case *wire.Kept, *wire.IdleTurns, *wire.Warning, *wire.Crashed, *wire.Located, *wire.Introductions,
+		*wire.Judged, *wire.Precedent, *wire.CheckDue, *wire.Checked, *wire.Convictions:
 		o.config.Policy.Heard(p, m, now)
 	case *wire.Ready:
 		o.with(m.Binding, func(b *Binding) { o.takeReady(b, m, now) })

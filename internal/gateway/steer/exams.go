@@ -26,6 +26,7 @@ type exam struct {
 	stage    int
 	seed     uint64
 	specimen wire.Specimen // in place of the seed's input, if the sitters replay
+	expected uint64        // a peer's earlier answer to a newcomer's specimen, or 0
 	began    clock.Time
 	sitters  []*sitter
 	hasPanel bool
@@ -63,7 +64,7 @@ func (s *Gateway) examine(subject *listing, now clock.Time) {
 	}
 	e := &exam{stage: subject.Stage, seed: s.config.Random.Uint64(), began: now, sitters: []*sitter{{listing: subject, awaited: true}}}
 	if subject.conduct.replays {
-		e.specimen = s.checks.specimens[e.stage]
+		e.specimen, e.expected = s.specimenFor(subject)
 	}
 	s.Advise(&subject.peer, e.check(false), now)
 	if subject.conduct.awaitsEntry() { // it would get in with no comparison if its peers were lost meanwhile
@@ -125,6 +126,9 @@ func (s *Gateway) takeChecked(l *listing, m *wire.Checked, now clock.Time) {
 	switch {
 	case !m.Again:
 		t.answer, t.pass = m.Answer, m.Pass
+		if t.answer != 0 && e.specimen.Exists() {
+			l.conduct.precedent = wire.Precedent{Specimen: e.specimen, Answer: t.answer}
+		}
 		if !e.hasPanel && (t.answer != 0 || e.specimen.Exists()) { // some engine has computed a specimen
 			s.askPanel(e, now)
 		}

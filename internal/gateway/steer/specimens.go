@@ -1,6 +1,7 @@
 package steer
 
 import (
+	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -26,6 +27,26 @@ func (s *Gateway) takeCheckDue(l *listing, m *wire.CheckDue, now clock.Time) {
 	s.examine(l, now)
 }
 
+func (s *Gateway) takePrecedent(l *listing, m *wire.Precedent) {
+	l.conduct.precedent = *m
+	s.checks.keepSpecimen(l.Stage, m.Specimen)
+}
+
+// specimenFor gives a newcomer one that a peer has already answered, so that it can be compared though all are silent.
+func (s *Gateway) specimenFor(subject *listing) (specimen wire.Specimen, answer uint64) {
+	var precedents []*wire.Precedent
+	for _, h := range s.fleet.Column(subject.Stage) {
+		if c := &listingOf(peerOf(h)).conduct; c.standing == wire.Admitted && c.precedent.Answer != 0 && h.Verdict != health.Gone {
+			precedents = append(precedents, &c.precedent)
+		}
+	}
+	if len(precedents) == 0 || !subject.conduct.awaitsEntry() {
+		return s.checks.specimens[subject.Stage], 0
+	}
+	p := precedents[s.config.Random.IntN(len(precedents))]
+	return p.Specimen, p.Answer
+}
+
 // admitIfNoSpecimen lets a new fleet take its first request. Each holder asks for a check once it has begun one.
 func (s *Gateway) admitIfNoSpecimen(l *listing, now clock.Time) {
 	if _, exists := s.checks.specimens[l.Stage]; !exists && l.conduct.standing == wire.Unjudged {
@@ -35,10 +56,11 @@ func (s *Gateway) admitIfNoSpecimen(l *listing, now clock.Time) {
 
 // judgeEntry rules on a newcomer that no voter contradicts. One that is contradicted waits for countExam.
 func (s *Gateway) judgeEntry(e *exam, closed bool, now clock.Time) {
-	newcomer, backed := e.sitters[0], false
+	newcomer := e.sitters[0]
 	if !newcomer.conduct.awaitsEntry() || newcomer.awaited {
 		return
 	}
+	backed := e.expected != 0 && newcomer.answer == e.expected
 	for _, t := range e.sitters[1:] {
 		switch {
 		case t.answer == 0 || t.conduct.miscomputes():
@@ -51,8 +73,10 @@ func (s *Gateway) judgeEntry(e *exam, closed bool, now clock.Time) {
 			backed = true
 		}
 	}
-	// It is not proven right by outliving those that it disagreed with.
-	if backed || closed && newcomer.conduct.standing == wire.Unjudged {
+	// It is not proven right by outliving those that outvoted it. A silent peer has no vote, so one that
+	// differs only from an earlier answer stays unjudged, until a peer speaks or none is left.
+	unopposed := newcomer.conduct.standing == wire.Unjudged && e.expected == 0
+	if backed || closed && unopposed {
 		s.rule(newcomer.listing, wire.Admitted, now)
 	}
 }

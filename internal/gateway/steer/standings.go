@@ -27,6 +27,8 @@ type conduct struct {
 	told     bool   // it has told its standing
 	standing wire.Standing
 	since    clock.Time // as in vote.Ballot
+	// precedent is its latest answer to a specimen that this gateway knows of.
+	precedent wire.Precedent
 }
 
 type checks struct {
@@ -106,6 +108,8 @@ func (s *Gateway) tendChecks(now clock.Time) {
 			s.takeJudged(news.from, m, now)
 		case *wire.Convictions:
 			s.takeConvictions(m.Makers, now)
+		case *wire.Precedent:
+			s.takePrecedent(news.from, m)
 		case *wire.CheckDue:
 			s.takeCheckDue(news.from, m, now)
 		case *wire.Checked:

@@ -123,7 +123,7 @@ func (h *Holder) takeDigest(asked *askedCheck, digest uint64) bool {
 	first := cmp.Or(h.config.Sample.Answer, h.probes.firstAnswer)
 	switch {
 	case h.replays() && first == 0:
-		return h.probes.takeFirstDigest(asked, digest)
+		return h.takeFirstDigest(asked, digest)
 	case asked.answered:
 		asked.reply.Changed = digest != 0 && first != 0 && digest != first
 		return true

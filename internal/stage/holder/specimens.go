@@ -52,7 +52,8 @@ func (h *Holder) takeSpecimen(job *Job, now clock.Time) {
 }
 
 // takeFirstDigest is takeDigest for an engine with no first answer. It abstains until it has repeated one.
-func (s *specimens) takeFirstDigest(asked *askedCheck, digest uint64) bool {
+func (h *Holder) takeFirstDigest(asked *askedCheck, digest uint64) bool {
+	s := &h.probes.specimens
 	if !asked.answered {
 		asked.reply.Answer, asked.answered, s.first = digest, true, asked.specimen
 		return digest == 0
@@ -60,6 +61,12 @@ func (s *specimens) takeFirstDigest(asked *askedCheck, digest uint64) bool {
 	if digest != asked.reply.Answer {
 		asked.reply.Answer = 0
 	}
-	s.firstAnswer = asked.reply.Answer
+	if s.firstAnswer = asked.reply.Answer; s.firstAnswer != 0 {
+		h.tellOwners(s.precedent(), nil)
+	}
 	return true
+}
+
+func (s *specimens) precedent() *wire.Precedent {
+	return &wire.Precedent{Specimen: s.first, Answer: s.firstAnswer}
 }

@@ -42,6 +42,9 @@ func (h *Holder) tellStanding(o *owner, now clock.Time) {
 	if convicted := h.judgement.convicted; len(convicted) > 0 {
 		h.coder.Send(o.link, &wire.Convictions{Makers: convicted})
 	}
+	if h.probes.firstAnswer != 0 {
+		h.coder.Send(o.link, h.probes.precedent())
+	}
 	if h.config.Sample != nil {
 		h.coder.Send(o.link, h.judged(now))
 	}

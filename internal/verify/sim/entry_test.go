@@ -5,20 +5,31 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
 )
 
-// newWithWrongNewcomer has one sound stage, and starts a flawed one. Neither engine takes made-up input.
-func newWithWrongNewcomer(t *testing.T, before func(s *script, sound *process)) *script {
+func replaying(s *setup) { s.stages, s.replays = 1, true }
+
+// newReplaying has one sound stage, which has served a request. Engines take no made-up input.
+func newReplaying(t *testing.T) *script {
 	t.Helper()
-	s := newChecked(t, 1, func(s *setup) { s.stages, s.replays = 1, true })
+	s := newChecked(t, 1, replaying)
 	s.request(20, 10)
 	s.runFor(time.Second)
+	return s
+}
+
+func newWithWrongNewcomer(t *testing.T, before func(s *script, sound *process)) *script {
+	t.Helper()
+	s := newReplaying(t)
 	before(s, s.processes[0])
+	s.startWrongNewcomer()
+	return s
+}
+
+func (s *script) startWrongNewcomer() {
 	s.flaws = append(s.flaws, flaw{replica: 9, share: 1})
 	s.startStage(9, 0, "", false).engine.slowness = 20
-	return s
 }
 
 // wrongAnswers sends requests for 10 s.
@@ -42,22 +53,82 @@ func TestAPeerThatIsLostDuringANewcomersCheckStillKeepsItOut(t *testing.T) {
 		"dies":         func(s *script, p *process) { s.crash(p, betweenTurns, false, false) },
 		"falls silent": silenceFor4s,
 	} {
-		t.Run(name, func(t *testing.T) {
-			s, asked := newWithWrongNewcomer(t, func(*script, *process) {}), false
-			s.overhear = func(m wire.Message) {
-				_, isCheck := m.(*wire.Check)
-				asked = asked || isCheck
-			}
-			s.await("its check", func() bool { return asked })
+		play := func(s *script) {
+			s.awaitNewCheck()
 			s.runFor(50 * time.Millisecond)
 			lose(s, s.processes[0])
+			wrong := s.wrongAnswers()
+			s.expect(wrong == 0, "measured: %d answers were wrong", wrong)
+		}
+		t.Run(name, func(t *testing.T) { play(newWithWrongNewcomer(t, func(*script, *process) {})) })
+		t.Run(name+", and had yet to give any answer", func(t *testing.T) {
+			s := newChecked(t, 1, replaying)
+			s.newClient(0, 20, 10)
+			s.awaitNewCheck()
+			s.startWrongNewcomer()
+			play(s)
+		})
+	}
+}
+
+func (s *script) awaitNewCheck() {
+	asked := false
+	s.overhear = func(m wire.Message) {
+		check, isCheck := m.(*wire.Check)
+		asked = asked || isCheck && !check.Again
+	}
+	s.await("a check", func() bool { return asked })
+}
+
+func TestSilentPeersLetNoWrongNewcomerIn(t *testing.T) {
+	for name, before := range map[string]func(*script, *process){
+		"as it starts": silenceFor4s,
+		"long before": func(s *script, sound *process) {
+			s.after(12*time.Second, s.block(sound, s.gateway()))
+			s.runFor(5 * time.Second)
+		},
+		"at a gateway that has run no check": func(s *script, sound *process) {
+			s.crash(s.gateway(), betweenTurns, false, false)
+			second := s.startGateway(1)
+			s.runFor(500 * time.Millisecond)
+			s.after(4*time.Second, s.block(sound, second))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWithWrongNewcomer(t, before)
 			wrong := s.wrongAnswers()
 			s.expect(wrong == 0, "measured: %d answers were wrong", wrong)
 		})
 	}
 }
 
-func TestKnownSilentPeersLetAWrongNewcomerIn(t *testing.T) {
-	s := newWithWrongNewcomer(t, silenceFor4s)
-	known.Fails(t, "silent-peers-admit-newcomer", atMost("wrong answers", s.wrongAnswers(), 0))
+func TestSilentPeersDelayNoSoundNewcomer(t *testing.T) {
+	s := newReplaying(t)
+	s.block(s.processes[0], s.gateway())
+	admitted := false
+	s.overhear = func(m wire.Message) {
+		if ruling, ok := m.(*wire.Ruling); ok {
+			admitted = ruling.Standing == wire.Admitted
+		}
+	}
+	s.startStage(9, 0, "", false)
+	s.runFor(100 * time.Millisecond)
+	s.expect(admitted, "it has yet to be admitted")
+}
+
+// Its peer computes wrongly, and had nobody to be compared with.
+func TestAPeerThatHasGoneKeepsNoNewcomerOut(t *testing.T) {
+	s := newChecked(t, 1, replaying)
+	flawed := s.processes[0]
+	s.spoil(flawed, 1)
+	s.request(20, 10)
+	s.runFor(time.Second)
+	s.block(flawed, s.gateway())
+	s.startStage(9, 0, "", false)
+	s.runFor(3 * time.Second)
+	s.crash(flawed, betweenTurns, false, false)
+	s.runFor(5 * time.Second)
+	c := s.newClient(0, 10, 5)
+	s.runFor(500 * time.Millisecond)
+	s.expect(c.done && c.err == nil && slices.Equal(c.request.Seen, c.want), "a request got %v and error %v, want %v", c.request.Seen, c.err, c.want)
 }

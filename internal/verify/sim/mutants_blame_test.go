@@ -88,6 +88,9 @@ var checksMutants = []policyMutant{
 	{"a newcomer's peers are asked at once", "TestAPeerThatIsLostDuringANewcomersCheckStillKeepsItOut", []patch{
 		{"gateway/steer/exams.go", "if subject.conduct.awaitsEntry() {", "if false {"},
 	}},
+	{"a silent peer's earlier answer", "TestSilentPeersLetNoWrongNewcomerIn", []patch{
+		{"gateway/steer/specimens.go", " && e.expected == 0", ""},
+	}},
 	{"checks while it runs", "TestAMachineThatGoesWrongIsFoundAndItsStreamsFail", []patch{
 		{"stage/holder/probes.go", "h.coder.Send(o.link, &wire.CheckDue{Specimen: p.latest})", ""},
 	}},
