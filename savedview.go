@@ -32,6 +32,10 @@ type savedView struct {
 	Vacated  []link.Peer        `json:"vacated"`
 }
 
+// View returns the processes that the gateway knows of, in no order. It outlasts the directory, and has the guests
+// that no directory lists. The caller must not change their Meta.
+func (g *Gateway) View() []directory.Record { return g.process.Node.Watched() }
+
 // viewFile returns "" if there is none. Gateways of several clusters may share a folder.
 func (g *Gateway) viewFile() string {
 	clerk, ok := g.process.Config.Directory.(directory.Clerk)

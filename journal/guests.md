@@ -35,6 +35,7 @@ Proofs are for one name, so every session used to hang up and greet again. After
 - **A guest had no jury for 7 s after it got its name.** Gateways ignored a roll call under a name that they had not seen yet. They now go by the instance too.
 - **Guests that got their names 0.2 s before a second outage all lapsed,** and 9 steps ran twice. A jury took a roll call and a second write. A process that changes its name now names one in the claim, as the model's holder always has.
 - **A gateway counted as started only once it could serve,** so `baton start` hung if a stage was down too.
+- **`status` showed nothing if a guest gateway answered it.** The report came from the page's own watch, which had never been answered. It now comes from the view that the gateway routes by, which has the recalled records and the guests. The page also drew every guest's place as vacant, since it looked holders up by their real names.
 
 ## The wait of 30 s
 
@@ -56,5 +57,5 @@ The first version let any idle gateway become a guest. One that was cut off then
 
 - A process at a new address, or a gateway with no saved view, waits for the directory.
 - A restarted gateway is in nobody's jury. If most restart, every lease lapses, and stages [go on as guests](bugs/guests-dropped-their-results.md).
-- Until the directory returns, `baton status` shows a guest under its predecessor's name, and other gateways do not know of a guest gateway.
+- Until the directory returns, other gateways do not know of a guest gateway, nor of another cell's guests. `baton status` then shows their predecessors.
 - A gateway with streams whose stages have lapsed too waits until those streams have failed, unless their jury returns or another gateway becomes a guest. The directory may return meanwhile, and then they keep their state.

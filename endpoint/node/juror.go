@@ -81,3 +81,9 @@ func (n *Node) Watch(ctx context.Context, prefix string, apply func([]directory.
 		})
 	})
 }
+
+// Watched returns what the Watch now shows, recalled records and guests included, in no order.
+func (n *Node) Watched() (records []directory.Record) {
+	n.Inspect(func(clock.Time) { records = n.court.Shown() })
+	return records
+}

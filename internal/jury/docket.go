@@ -62,6 +62,16 @@ func (e *entry) unlisted() bool { return e.absentAt != 0 && e.mark == nil }
 
 func (d *docket) has(e *entry) bool { return d.entries[e.Name] == e }
 
+// Shown returns the records that Config.Apply has been given and not told to drop, in no order.
+func (c *Court) Shown() (records []directory.Record) {
+	for _, e := range c.docket.entries {
+		if e.shown {
+			records = append(records, e.Record)
+		}
+	}
+	return records
+}
+
 // Observe takes the changes that a watch reports, and passes them on to Config.Apply.
 func (c *Court) Observe(changes []directory.Change, now clock.Time) {
 	c.forgetRecalled(now)

@@ -90,6 +90,7 @@ func (d *Dashboard) AddRecovery(recovery baton.Recovery) { d.recorder.Recovery(r
 func (d *Dashboard) Start(ctx context.Context, config Config) http.Handler {
 	d.config = config
 	defer d.started.Store(true)
+	d.view.recall(config.Gateway.View())
 	d.sample(time.Now())
 	go d.keepSampling(ctx)
 	go d.watchForPauses(ctx)

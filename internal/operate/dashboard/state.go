@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/operate/chronicle"
 	"fernhollow.example/baton/internal/operate/status"
@@ -70,10 +71,14 @@ func (d *Dashboard) gather(ctx context.Context) state {
 	return s
 }
 
-// ownReport is the directory as the gateway last saw it, with what it now knows of its own stages.
+// ownReport is the directory as the gateway last saw or recalled it, with its guests and what it now knows of its own stages.
 func (d *Dashboard) ownReport(members []status.Process) status.Report {
 	gateway := d.config.Gateway
-	report, stats := status.Of(nil, d.view.entries()), gateway.Stats().Node
+	var entries []directory.Entry
+	for _, record := range gateway.View() {
+		entries = append(entries, directory.Entry{Record: record})
+	}
+	report, stats := status.Of(nil, entries), gateway.Stats().Node
 	report.Directories = members
 	report.NoDirectory = &status.NoDirectory{Gateway: gateway.Name(), Seconds: int(stats.OnJuryFor.Seconds()), SecondsLeft: int(stats.JuryLeft.Seconds())}
 	if stats.JuryLeft == 0 { // with no lease it can reach nobody, which says nothing of them
@@ -136,9 +141,6 @@ func (s *state) addMissing(missing []chronicle.Tenant) {
 func (s *state) addConditions(conditions map[string]*condition) {
 	for i := range s.Cluster.Gateways {
 		row := &s.Cluster.Gateways[i]
-		if s.Stale && row.Name == jury.RealName(s.Gateway) { // as a guest, this gateway has no other row
-			continue
-		}
 		if c, asked := conditions[row.Name]; asked && c == nil && row.State == status.Serving {
 			row.State, row.Reason = status.Unreachable, "no answer to "+s.Gateway
 		}

@@ -16,6 +16,7 @@ import (
 type view struct {
 	mu       sync.Mutex
 	listings map[string]*listing // by name
+	recalled bool                // the listings are not the watch's
 }
 
 type listing struct {
@@ -27,6 +28,9 @@ type listing struct {
 func (d *Dashboard) apply(changes []directory.Change) {
 	d.view.mu.Lock()
 	defer d.view.mu.Unlock()
+	if d.view.recalled {
+		d.view.listings, d.view.recalled = map[string]*listing{}, false
+	}
 	now := time.Now()
 	for _, tenant := range d.chronicle.Apply(changes, now) {
 		if listed := d.view.listings[tenant.Name]; listed != nil && tenant.Role == roster.Gateway {
@@ -68,13 +72,14 @@ func (v *view) update(record directory.Record, change func(*listing)) {
 	}
 }
 
-func (v *view) entries() (entries []directory.Entry) {
+// recall gives the view what the gateway knows, until the watch has reported. With no directory, that may take hours.
+func (v *view) recall(records []directory.Record) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for _, listed := range v.listings {
-		entries = append(entries, listed.Entry)
+	for _, record := range records {
+		v.listings[record.Name] = &listing{Entry: directory.Entry{Record: record}}
 	}
-	return entries
+	v.recalled = true
 }
 
 func (v *view) gatewaysBesides(own string) (others []listing) {

@@ -30,6 +30,9 @@ let [layoutKey, chosen] = ["", ""];
 /** @param {string} state */
 export const wordFor = (state) => (state === "gone" ? "missing" : state);
 
+/** @param {string} name A holder's, which may be a guest's. */
+const placeOf = (name) => name.replace(/\/guest-[^/]*$/, "");
+
 /**
  * @param {State} state
  * @returns {{ replica: number, row: Place[] }[]}
@@ -37,11 +40,12 @@ export const wordFor = (state) => (state === "gone" ? "missing" : state);
 function placesOf({ cluster, model, stages, stale }) {
   const holders = cluster.endpoints.filter((holder) => holder.name.startsWith(`${model}/r`));
   const byName = Map.groupBy(holders, (holder) => holder.name);
+  const byPlace = new Map(holders.map((holder) => [placeOf(holder.name), holder]));
   return [...new Set(holders.map((holder) => holder.replica))].map((replica) => ({
     replica,
     row: Array.from({ length: stages }, (_, stage) => {
       const name = `${model}/r${replica}/s${stage}`;
-      const [holder, newcomer] = byName.get(name) ?? [];
+      const [holder, newcomer] = byName.get(name) ?? [byPlace.get(name)];
       const state = holder?.state === "serving" && holder.reason ? "doubted" : (holder?.state ?? "vacant");
       return { name, holder, newcomer, state, live: stale ? undefined : holder?.live };
     }),
@@ -143,7 +147,7 @@ function showExceptions(troubled) {
  */
 export function showRoute(names) {
   for (const name of route) cells.get(name)?.removeAttribute("data-routed");
-  route = names;
+  route = names.map(placeOf);
   for (const name of route) cells.get(name)?.setAttribute("data-routed", "");
 }
 
