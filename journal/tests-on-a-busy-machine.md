@@ -40,6 +40,6 @@ The page's test took three tries. Waiting for the verdict "Down" took 30 s, by w
 
 - Only the simulator now holds bids to 50 ms. A starved gateway does miss that time, and then computes a cached prefix again.
 - No test of real processes loses the directory before the juries are seated. A gateway then goes on as a guest.
-- `TestRelayedGenerationEndsWithItsStream` failed in 1 of 8 stalled runs. `stalls-keep-relayed-generation` shows the likely cause: a pause also begins a silence anew.
+- `TestRelayedGenerationEndsWithItsStream` failed in 1 of 8 stalled runs. The likely cause is fixed: each pause began a front's silence anew, and the relay now adds up the time that it has run. `TestAGatewayThatOftenStallsEndsOnlyALostFrontsGeneration` shows that. The stalled runs were not repeated.
 - Five tests failed once each when starved, and are unchanged. `TestAnEngineMayRearrangeItsBatch` and `TestAWrongMachineIsFoundWithNoMadeUpInput` were refused for load. `TestADrainBesideAnOlderReleaseFinishesItsStreams` found no stage yet. `TestHundredsOfStagesJoinAtOnceUnderLoad` stalled for 30 s. `TestAResumeDoesNotWaitForAGatewayThatFreezesUnderIt` gave up on a live gateway.
 - After about 20 s, the reason for a frozen member can change from "no answer" to gRPC's text.

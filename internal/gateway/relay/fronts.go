@@ -27,6 +27,8 @@ type front struct {
 	link    *link.Session
 	guests  map[uint64]*guest
 	leaving bool // some guest is
+	// quiet is how long this process has run since it last heard anything. The link's own count begins anew at each pause.
+	quiet time.Duration
 }
 
 // guest is the sink of such a generation.
@@ -90,12 +92,16 @@ func (r *Relay) host(s *link.Session, number uint64, m *run, now clock.Time) (er
 	return err
 }
 
-func (r *Relay) watchFronts(now clock.Time) {
+func (r *Relay) watchFronts(passed time.Duration, now clock.Time) {
 	for _, f := range slices.Clone(r.fronts) {
+		if f.link.HeardSince(now - passed - 1) { // a frame may have come in the instant of the last look
+			f.quiet = 0
+		}
+		f.quiet += min(passed, f.link.Silence(now))
 		switch {
 		case len(f.guests) == 0:
 			r.loseFront(f, now)
-		case f.link.Silence(now) > frontSilence:
+		case f.quiet > frontSilence:
 			f.link.Close()
 			r.loseFront(f, now)
 		case r.draining || f.leaving:

@@ -129,7 +129,7 @@ func (r *Relay) Tick(now clock.Time) {
 	}
 	r.lookedAt = now
 	r.watchBacks(min(passed, 2*lookEvery), now) // of a longer gap, this process was idle or frozen for most
-	r.watchFronts(now)
+	r.watchFronts(passed, now)
 	r.prune(now)
 	r.tendWaiting(now)
 }

@@ -220,6 +220,23 @@ func TestRelayedGenerationEndsWithItsFront(t *testing.T) {
 	s.expect(back.owner.Live() == 0, "it still runs")
 }
 
+func TestAGatewayThatOftenStallsEndsOnlyALostFrontsGeneration(t *testing.T) {
+	s := newCells(t)
+	c, back := s.relayedTurn()
+	stall := func() {
+		for range 3 {
+			s.freezeFor(back, betweenTurns, 200*time.Millisecond)
+			s.runFor(time.Second)
+		}
+	}
+	stall()
+	s.expect(back.owner.Live() == 1 && len(c.generations) == 1, "measured: it has ended, though its front lives")
+	c.done = true // so that it does not come back
+	c.via.die(true)
+	stall()
+	s.expect(back.owner.Live() == 0 && back.owner.Counts().Cancelled == 1, "measured: it was not cancelled within 3 s")
+}
+
 func TestRelayedStreamGoesOnAfterItsFrontsPause(t *testing.T) {
 	for _, pause := range []time.Duration{time.Second, 4 * time.Second, 25 * time.Second} {
 		for _, left := range []int{290, 10} {
