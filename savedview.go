@@ -94,7 +94,7 @@ func (g *Gateway) hostGuests(starting context.Context) {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		g.process.Config.Logger.Warn("cannot read the saved view, so the gateway needs the directory to start", "error", err)
 	}
-	n.InviteGuests(g.owner.Vacancies, func() { g.visit(n.Name(), n.Incarnation(), clerk.LeaseLength()) })
+	n.InviteGuests(g.owner.Vacancies, g.owner.UrgentVacancies, func() { g.visit(n.Name(), n.Incarnation(), clerk.LeaseLength()) })
 }
 
 func (g *Gateway) readView() (view savedView, err error) {

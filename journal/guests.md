@@ -37,6 +37,20 @@ Proofs are for one name, so every session used to hang up and greet again. After
 - **A gateway counted as started only once it could serve,** so `baton start` hung if a stage was down too.
 - **`status` showed nothing if a guest gateway answered it.** The report came from the page's own watch, which had never been answered. It now comes from the view that the gateway routes by, which has the recalled records and the guests. The page also drew every guest's place as vacant, since it looked holders up by their real names.
 
+## Another gateway's guest
+
+Gateways get the directory back at different moments. One that had it invited nobody, so it missed a stage that another had just made a guest, until that had its name. With no other replica, it refused requests for those 3 s.
+
+A gateway that has the directory now calls too, but only at the addresses of a stage for which it has no usable holder. Its invitation makes no guest, and only one that exists answers. In the simulator it has the guest within 0.7 s. These lost by argument:
+
+| Option | Why it lost |
+| --- | --- |
+| Real invitations | A stage that restarts, or has a wrong `--directory`, becomes a guest beside a healthy directory |
+| Calling at every vacancy | Each gateway dials the addresses of stages that were scaled away, for ever |
+| Going on for a while after the return | It needs a timer, and the other gateway may be cut off for hours |
+
+It takes no guest of another incarnation, since it would then hold back every stage that joins the new directory. So after a reset it still waits for the guest's claim.
+
 ## The wait of 30 s
 
 A gateway that paused past its lease in an outage answered 503 until the directory returned, and held three first tokens for 13 s. It waited 30 s, and for its last stream to end, before it became a guest. Safety needs neither, since a guest is a new instance under a name that nobody else can have. The wait only saved state, so each process now asks whether it has any to lose.

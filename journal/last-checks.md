@@ -21,7 +21,7 @@ Each of the four failed runs has one flagged request:
 
 | Run | What happened | Whose |
 | --- | --- | --- |
-| `guests-return`, 4406 | A new request got 503. Just after the directory returned, a restarted stage was the guest of one gateway. The others did not use it for 3 s, until it had its name. Its two peers were out | baton's. It is not fixed. A scripted test shows it as `guest-unknown-after-return` |
+| `guests-return`, 4406 | A new request got 503. Just after the directory returned, a restarted stage was the guest of one gateway. The others did not use it for 3 s, until it had its name. Its two peers were out | baton's, and [fixed since](guests.md#another-gateways-guest) |
 | `cells-zones`, 9173 | A gateway was cut off with its zone for over a second. It gave up a healthy stage outside, and one step ran twice | baton's, and [a stated limit](../docs/guarantees.md#when-a-step-is-computed-again). The checker excused 27 more such steps |
 | `guests-all`, 9173 | All gateways were killed 5 ms after a stream ended, and its last token was lost. The resume came 7 s later, and ran that step again | A stated limit too: an ended stream's results are kept for 5 s |
 | `upgrade-3x4`, 9173 | A prompt moved off several slow stages at once, and 220 positions ran twice | 4184008's. No gateway or stage had been upgraded yet |

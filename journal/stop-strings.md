@@ -13,3 +13,5 @@ These were compared by argument, not timed. The held text depends only on the to
 **One wrinkle.** The finish chunk has no cursor, so a cut between it and `[DONE]` sends it twice. Held text therefore goes with the last token whenever that is known to be the last. After an end-of-text token it cannot be known, so the finish chunk carries the text, and the Go client keeps it only once `[DONE]` follows.
 
 **Cost.** The front ends a generation at a stop string by cancelling it, so traces and metrics count it as cancelled.
+
+**Still open.** `resume-of-stopped-stream-rebuilds`: a finished stream leaves its results, but no state. A resume gets its tokens from those, and sends the last one round again before the server has found the stop string in it. A stage then says that it has freed the state, and a rebuild runs until the server ends the stream. The owner sees only tokens, so it would have to wait for the server's word on that one, also through a relay. That new message was not thought worth it.

@@ -27,10 +27,10 @@ func (n *Node) Visit(name string, meta []byte, invitation jury.Invitation) (gues
 		if !n.stays() {
 			return
 		}
-		if n.court.MayVisit(n.config.MayStartAnew, now) {
+		if n.court.MayVisit(invitation, n.config.MayStartAnew, now) {
 			n.beginVisit(name, meta, invitation, now)
 		}
-		if n.court.Guest() != nil {
+		if n.court.Accepts(invitation, now) {
 			guest, err = n.guest, nil
 		}
 	})
@@ -95,14 +95,14 @@ func (n *Node) Listed() (records []directory.Record) {
 	return records
 }
 
-// InviteGuests adds those that it finds to the Watch, until the node stops. vacancies runs under the lock.
+// InviteGuests adds those that it finds to the Watch, until the node stops. vacancies and urgent run under the lock.
 // It calls stranded if the node should become a guest itself.
-func (n *Node) InviteGuests(vacancies func() []link.Peer, stranded func()) {
+func (n *Node) InviteGuests(vacancies, urgent func() []link.Peer, stranded func()) {
 	for n.sleep(n.ctx, jury.InviteEvery) {
 		var invitations []jury.Invitation
 		var isStranded bool
 		n.Inspect(func(now clock.Time) {
-			invitations, isStranded = n.court.Invitations(vacancies, now), n.court.Stranded(now)
+			invitations, isStranded = n.court.Invitations(vacancies, urgent, now), n.court.Stranded(now)
 		})
 		for _, invitation := range invitations {
 			go n.invite(invitation)

@@ -27,6 +27,8 @@ type Invitation struct {
 	// Incarnation and Lease are the fleet's.
 	Incarnation uint64
 	Lease       time.Duration
+	// GuestsOnly means that the gateway has the directory. It makes no guest, but may use another gateway's.
+	GuestsOnly bool
 }
 
 type guests struct {
@@ -72,8 +74,18 @@ func (c *Court) RenewGuest(now clock.Time) time.Duration {
 
 // MayVisit reports whether the process may become a guest. If it has had a name, it must start anew unless it
 // [Court.KeepsInstance]. One that would lose work by that waits, since the directory may yet renew its lease.
-func (c *Court) MayVisit(mayStartAnew func(clock.Time) bool, now clock.Time) bool {
+func (c *Court) MayVisit(i Invitation, mayStartAnew func(clock.Time) bool, now clock.Time) bool {
+	if i.GuestsOnly {
+		return false
+	}
 	return c.KeepsInstance(now) || !c.links.Leased(now) && mayStartAnew(now)
+}
+
+// Accepts reports whether the process is a guest that an invitation is for. A gateway that has the directory
+// must get none of another incarnation, for which it would hold back all arrivals.
+func (c *Court) Accepts(i Invitation, now clock.Time) bool {
+	isOfUse := c.links.Leased(now) && c.links.Identity().Epoch.Incarnation == i.Incarnation
+	return c.Guest() != nil && (isOfUse || !i.GuestsOnly)
 }
 
 // KeepsInstance reports whether a stage has lost its lease only because its jury is away. As a guest it then goes
@@ -115,17 +127,22 @@ func (c *Court) juryIsOnlyLate(now clock.Time) bool {
 	})
 }
 
-// Invitations takes the lost holders in turn, if the gateway serves without the directory.
-func (c *Court) Invitations(vacancies func() []link.Peer, now clock.Time) (all []Invitation) {
-	if !c.links.Leased(now) || c.tenure == nil || now < c.tenure.renewedUntil() {
+// Invitations takes the lost holders in turn. A gateway that has the directory takes only the urgent ones,
+// since most of the others have left for good.
+func (c *Court) Invitations(vacancies, urgent func() []link.Peer, now clock.Time) (all []Invitation) {
+	if !c.links.Leased(now) || c.tenure == nil {
 		return nil
+	}
+	hasDirectory := now < c.tenure.renewedUntil()
+	if hasDirectory {
+		vacancies = urgent
 	}
 	self, lost := link.Peer{Identity: c.links.Identity(), Instance: c.links.Instance(), Address: c.config.Address}, vacancies()
 	slices.SortFunc(lost, func(a, b link.Peer) int { return strings.Compare(a.Address, b.Address) })
 	first := max(0, slices.IndexFunc(lost, func(p link.Peer) bool { return p.Address > c.guests.lastInvited }))
 	for i := range min(len(lost), maxInvitations) {
 		next := lost[(first+i)%len(lost)]
-		all, c.guests.lastInvited = append(all, Invitation{self, next, self.Epoch.Incarnation, c.tenure.length}), next.Address
+		all, c.guests.lastInvited = append(all, Invitation{self, next, self.Epoch.Incarnation, c.tenure.length, hasDirectory}), next.Address
 	}
 	return all
 }

@@ -52,3 +52,20 @@ func (s *Gateway) Vacancies() []link.Peer {
 	}
 	return slices.Collect(maps.Values(byAddress))
 }
+
+// UrgentVacancies returns those of the stages that have no holder left for a new request.
+func (s *Gateway) UrgentVacancies() []link.Peer {
+	served := map[int]bool{}
+	for _, l := range s.view.listed {
+		if l.Verdict <= health.Suspect && !l.Leaving && !l.Foreign {
+			served[l.Stage] = true
+		}
+	}
+	if len(served) == s.config.Spec.Stages {
+		return nil
+	}
+	return slices.DeleteFunc(s.Vacancies(), func(lost link.Peer) bool {
+		_, _, stage, err := roster.ParseStageName(roster.PublicName(lost.Name))
+		return err != nil || served[stage]
+	})
+}

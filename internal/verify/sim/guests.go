@@ -23,7 +23,7 @@ func (p *process) hostGuests() {
 	if p.paused {
 		return
 	}
-	for _, invitation := range p.court.Invitations(p.owner.Vacancies, p.clock()) {
+	for _, invitation := range p.court.Invitations(p.owner.Vacancies, p.owner.UrgentVacancies, p.clock()) {
 		w.after(w.latency, func() { p.invite(invitation) })
 	}
 	if p.court.Stranded(p.clock()) {
@@ -70,8 +70,8 @@ func (p *process) invite(invitation jury.Invitation) {
 func (p *process) visit(invitation jury.Invitation, now clock.Time) bool {
 	mayStartAnew := p.machine.(interface{ MayStartAnew(clock.Time) bool }).MayStartAnew
 	stays := !p.retired && (!p.draining || p.holder.Live() > 0)
-	if !stays || !p.court.MayVisit(mayStartAnew, now) {
-		return stays && p.court.Guest() != nil
+	if !stays || !p.court.MayVisit(invitation, mayStartAnew, now) {
+		return stays && p.court.Accepts(invitation, now)
 	}
 	if p.court.KeepsInstance(now) {
 		p.giveUp(p.lease)

@@ -298,3 +298,54 @@ func TestARestartedGatewayFindsAGuestThatItsViewLacks(t *testing.T) {
 		s.expect(len(gateway.owner.Peers()) == 9, "measured: it lists %d of 9 stages", len(gateway.owner.Peers()))
 	}
 }
+
+// The guest's claim is late, and only a gateway that still lacks the directory has invited it.
+func TestAGatewayFindsAGuestOnceTheDirectoryIsBack(t *testing.T) {
+	t.Parallel()
+	for peers := range 2 {
+		s := withJuries(t, 1, 3, replicas(1+peers), oneStage)
+		host, other := s.liveGateways()[0], s.liveGateways()[1]
+		heal := s.directory.outage()
+		s.runFor(3 * time.Second)
+		s.processes[0].die(false)
+		s.after(3*time.Second, loseDirectory(s.world, host))
+		heal()
+		s.runFor(time.Second)
+		stage := s.restart(s.processes[0])
+		s.after(3*time.Second, loseDirectory(s.world, stage))
+		s.await("a guest", stage.isLeased)
+		for _, peer := range s.processes[1 : 1+peers] {
+			peer.die(false)
+		}
+		s.runFor(700 * time.Millisecond)
+		s.expect(!stage.hasItsName() && host.owner.Admits(host.clock()) == nil, "it is not the first gateway's guest")
+		refuses := func() bool { return other.owner.Admits(other.clock()) != nil }
+		s.expect(!s.runUntil(4*time.Second, refuses), "measured: with %d peers, the other gateway refuses requests", peers)
+		s.expect(stage.hasItsName(), "it is still a guest")
+	}
+}
+
+func TestAGatewayThatHasTheDirectoryMakesNoGuest(t *testing.T) {
+	s := withJuries(t, 1, 3, replicas(1), oneStage)
+	s.processes[0].die(false)
+	stage := s.restart(s.processes[0])
+	loseDirectory(s.world, stage)
+	s.expect(!s.runUntil(5*time.Second, stage.isLeased), "measured: it serves as a guest")
+}
+
+// Such a guest would have the gateway hold back every stage that joins the new directory.
+func TestAGatewayOfANewDirectoryTakesNoGuestOfTheOld(t *testing.T) {
+	s := withJuries(t, 1, 3, replicas(1), oneStage)
+	host, other := s.liveGateways()[0], s.liveGateways()[1]
+	heal := s.directory.outage()
+	s.runFor(3 * time.Second)
+	s.processes[0].die(false)
+	loseDirectory(s.world, host)
+	heal()
+	s.directory.startEmpty()
+	s.runFor(time.Second)
+	stage := s.restart(s.processes[0])
+	loseDirectory(s.world, stage)
+	s.await("a guest", stage.isLeased)
+	s.expect(!s.runUntil(2*time.Second, func() bool { return other.owner.Admits(other.clock()) == nil }), "measured: it uses the guest")
+}

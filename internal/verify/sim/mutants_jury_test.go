@@ -149,6 +149,15 @@ var juryMutants = []policyMutant{
 	{"hearsay ends with no loss", "TestTheDirectorysReturnCostsNoHolderItsWork", []patch{
 		{"gateway/steer/introductions.go", " && !wire.Ungranted(change.Epoch)", ""}, {"gateway/steer/introductions.go", "l.names == 0 && ", "false && "},
 	}},
+	{"finding another gateway's guest", "TestAGatewayFindsAGuestOnceTheDirectoryIsBack", []patch{
+		{"jury/guests.go", "vacancies = urgent", "return nil"},
+	}},
+	{"but making none", "TestAGatewayThatHasTheDirectoryMakesNoGuest", []patch{
+		{"jury/guests.go", "if i.GuestsOnly {", "if false {"},
+	}},
+	{"and taking none of an old directory", "TestAGatewayOfANewDirectoryTakesNoGuestOfTheOld", []patch{
+		{"jury/guests.go", " && c.links.Identity().Epoch.Incarnation == i.Incarnation", ""},
+	}},
 	{"inviting in turn", "TestAStageThatLeftBeforeTheOutageIsFoundAgain", []patch{
 		{"jury/guests.go", "p.Address > c.guests.lastInvited", "true"},
 	}},
