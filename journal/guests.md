@@ -41,7 +41,7 @@ Proofs are for one name, so every session used to hang up and greet again. After
 
 Gateways get the directory back at different moments. One that had it invited nobody, so it missed a stage that another had just made a guest, until that had its name. With no other replica, it refused requests for those 3 s.
 
-A gateway that has the directory now calls too, but only at the addresses of a stage for which it has no usable holder. Its invitation makes no guest, and only one that exists answers. In the simulator it has the guest within 0.7 s. These lost by argument:
+A gateway that has the directory now calls too, but only at the addresses of a stage for which it has no usable holder. Its invitation makes no guest, and only one that exists answers. With real processes, in one run each, two such gateways served 0.7 and 0.8 s after the stage restarted. Before, they refused for all 8 s for which its claim was held up. These lost by argument:
 
 | Option | Why it lost |
 | --- | --- |
