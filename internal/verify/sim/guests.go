@@ -66,11 +66,17 @@ func (p *process) invite(invitation jury.Invitation) {
 	})
 }
 
+func (p *process) mayStartAnew(now clock.Time) bool {
+	if p.owner != nil {
+		return p.owner.MayStartAnew(now)
+	}
+	return p.holder.MayStartAnew(now)
+}
+
 // visit reports whether the process is a guest.
 func (p *process) visit(invitation jury.Invitation, now clock.Time) bool {
-	mayStartAnew := p.machine.(interface{ MayStartAnew(clock.Time) bool }).MayStartAnew
 	stays := !p.retired && (!p.draining || p.holder.Live() > 0)
-	if !stays || !p.court.MayVisit(invitation, mayStartAnew, now) {
+	if !stays || !p.court.MayVisit(invitation, p.mayStartAnew, now) {
 		return stays && p.court.Accepts(invitation, now)
 	}
 	if p.court.KeepsInstance(now) {
