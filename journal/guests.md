@@ -35,6 +35,21 @@ Proofs are for one name, so every session used to hang up and greet again. After
 - **A guest had no jury for 7 s after it got its name.** Gateways ignored a roll call under a name that they had not seen yet. They now go by the instance too.
 - **Guests that got their names 0.2 s before a second outage all lapsed,** and 9 steps ran twice. A jury took a roll call and a second write. A process that changes its name now names one in the claim, as the model's holder always has.
 - **A gateway counted as started only once it could serve,** so `baton start` hung if a stage was down too.
+- **`status` showed nothing if a guest gateway answered it.** The report came from the page's own watch, which had never been answered. It now comes from the view that the gateway routes by, which has the recalled records and the guests. The page also drew every guest's place as vacant, since it looked holders up by their real names.
+
+## Another gateway's guest
+
+Gateways get the directory back at different moments. One that had it invited nobody, so it missed a stage that another had just made a guest, until that had its name. With no other replica, it refused requests for those 3 s.
+
+A gateway that has the directory now calls too, but only at the addresses of a stage for which it has no usable holder. Its invitation makes no guest, and only one that exists answers. With real processes, in one run each, two such gateways served 0.7 and 0.8 s after the stage restarted. Before, they refused for all 8 s for which its claim was held up. These lost by argument:
+
+| Option | Why it lost |
+| --- | --- |
+| Real invitations | A stage that restarts, or has a wrong `--directory`, becomes a guest beside a healthy directory |
+| Calling at every vacancy | Each gateway dials the addresses of stages that were scaled away, for ever |
+| Going on for a while after the return | It needs a timer, and the other gateway may be cut off for hours |
+
+It takes no guest of another incarnation, since it would then hold back every stage that joins the new directory. So after a reset it still waits for the guest's claim.
 
 ## The wait of 30 s
 
@@ -56,5 +71,5 @@ The first version let any idle gateway become a guest. One that was cut off then
 
 - A process at a new address, or a gateway with no saved view, waits for the directory.
 - A restarted gateway is in nobody's jury. If most restart, every lease lapses, and stages [go on as guests](bugs/guests-dropped-their-results.md).
-- Until the directory returns, `baton status` shows a guest under its predecessor's name, and other gateways do not know of a guest gateway.
+- Until the directory returns, other gateways do not know of a guest gateway, nor of another cell's guests. `baton status` then shows their predecessors.
 - A gateway with streams whose stages have lapsed too waits until those streams have failed, unless their jury returns or another gateway becomes a guest. The directory may return meanwhile, and then they keep their state.
