@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/base/textfile"
@@ -14,6 +15,7 @@ import (
 
 const (
 	maxKeyFileBytes      = 1 << 20
+	maxKeyName           = 64
 	minWeight, maxWeight = 0.001, 1e6
 )
 
@@ -21,7 +23,7 @@ var (
 	// bearerToken is RFC 6750's syntax. It leaves out quotes, commas and NAME=value, so that a file in
 	// another format is refused and not taken for keys that nobody has.
 	bearerToken = regexp.MustCompile(`^[A-Za-z0-9._~+/-]+=*$`)
-	keyName     = regexp.MustCompile(`^[\pL\pM\pN._@/-]{1,64}$`)
+	keyName     = regexp.MustCompile(`^[\pL\pM\pN._@/-]+$`) // a count here would take megabytes, in every process
 	lineEnd     = regexp.MustCompile(`\r\n?|\n`)
 )
 
@@ -147,7 +149,7 @@ var errBadWeight = errors.New("must have a weight from 0.001 to 1000000, written
 
 func (k Key) check() error {
 	switch {
-	case k.Name != "" && !keyName.MatchString(k.Name):
+	case k.Name != "" && !keyName.MatchString(k.Name), utf8.RuneCountInString(k.Name) > maxKeyName:
 		return errors.New("must have a name of at most 64 letters, digits and -._@/, with no quotes")
 	case k.Name != "" && k.Name == k.Secret:
 		return errors.New("must not have the key as its name, because names are shown")

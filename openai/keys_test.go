@@ -34,6 +34,14 @@ func TestLoadKeysWithNamesAndWeights(t *testing.T) {
 	}
 }
 
+func TestAKeysNameHasAtMost64Letters(t *testing.T) {
+	for letters, valid := range map[int]bool{1: true, 64: true, 65: false} {
+		if err := (Key{Secret: "a", Name: strings.Repeat("ø", letters)}).check(); (err == nil) != valid {
+			t.Errorf("a name of %d letters: got %v", letters, err)
+		}
+	}
+}
+
 func TestKeysChangeUnderRunningStreams(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t).start(1)
