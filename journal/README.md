@@ -152,7 +152,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [2,000 stages and 100,000 streams](full-size-run.md)
 - [Figures of earlier commits](earlier-figures.md)
 - [The goals, and what was measured](last-measurements.md)
-- [What the longest waits after a zone's loss are made of](tracing-the-misses.md)
+- [What the missed goals are made of](tracing-the-misses.md)
 - [The last run of the cases](last-cases.md)
 
 ## The code and the manual
