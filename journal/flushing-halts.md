@@ -44,7 +44,7 @@ A stage with no peer left as soon as it was flushed. If the client's connection 
 
 A halt already stayed 5 s for a stream that was known to be cut. It now also stays that long after the flush of one whose client can resume, unless an heir takes over first. No step runs again, and the simulator no longer excuses such runs. The cost is up to 5 s more of outage, if the only replica's successor starts only once it has left. A client that resumes after that still has the tokens that it missed computed again, like any late resume.
 
-Keeping only the last stage, which has the tokens, was tried first. The earlier stages then repeated 1 or 2 steps.
+Keeping only the last stage, which has the tokens, was tried first. The earlier stages then repeated 1 or 2 steps. Staying for a stream that had no token yet failed seed 3530: that needless wait and a hung call of 23 s used up its 30 s. One that has tokens can still fail so.
 
 ## What is left
 

@@ -52,7 +52,8 @@ func (o *Owner) halt(b *Binding, now clock.Time) {
 	heir := b.generation.Spare(b.stage)
 	abrupt := heir == nil || !heir.Ready()
 	if abrupt && b.flushed() {
-		o.send(b.peer, &wire.Flushed{Ref: wire.Ref{Binding: b.id}, Linger: b.generation.hasCursor}, now)
+		madeToken := b.final >= b.generation.prompt
+		o.send(b.peer, &wire.Flushed{Ref: wire.Ref{Binding: b.id}, Linger: madeToken && b.generation.hasCursor}, now)
 	}
 	o.HandOver(b.generation, b.stage, "its drain timed out", abrupt, now)
 	o.repair(b.generation, now)

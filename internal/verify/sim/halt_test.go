@@ -319,6 +319,19 @@ func TestAHaltWithNoPeerWaitsOnlyWhileAResumeMayCome(t *testing.T) {
 	}
 }
 
+func TestAHaltWithNoPeerDoesNotWaitForAStreamWithNoToken(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, oneStage, replicas(1))
+	c := s.newClient(0, 3000, 2)
+	c.request.Resumable = true
+	s.next(record.Stepped, 0)
+	leaving := s.at(c, 0)
+	leaving.drainWithin(time.Millisecond)
+	s.expect(s.runUntil(time.Second, func() bool { return leaving.dead }), "the stage has not left in time")
+	s.join(1)
+	s.expectEachStepOnce(c)
+}
+
 func TestStreamsDoNotWaitForAHaltingStageToLeave(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, replicas(2), func(s *setup) { s.stages = 2 })
