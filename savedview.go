@@ -32,6 +32,10 @@ type savedView struct {
 	Vacated  []link.Peer        `json:"vacated"`
 }
 
+// View returns the processes that the gateway knows of, in no order. It outlasts the directory, and has the guests
+// that no directory lists. The caller must not change their Meta.
+func (g *Gateway) View() []directory.Record { return g.process.Node.Watched() }
+
 // viewFile returns "" if there is none. Gateways of several clusters may share a folder.
 func (g *Gateway) viewFile() string {
 	clerk, ok := g.process.Config.Directory.(directory.Clerk)
@@ -90,7 +94,7 @@ func (g *Gateway) hostGuests(starting context.Context) {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		g.process.Config.Logger.Warn("cannot read the saved view, so the gateway needs the directory to start", "error", err)
 	}
-	n.InviteGuests(g.owner.Vacancies, func() { g.visit(n.Name(), n.Incarnation(), clerk.LeaseLength()) })
+	n.InviteGuests(g.owner.Vacancies, g.owner.UrgentVacancies, func() { g.visit(n.Name(), n.Incarnation(), clerk.LeaseLength()) })
 }
 
 func (g *Gateway) readView() (view savedView, err error) {
