@@ -28,7 +28,7 @@ In a new fleet, an answer of a few tokens can complete on a wrong machine before
 
 ## When all peers are silent
 
-A newcomer whose peers gave no answer in 1 s was admitted unchecked. That was `silent-peers-admit-newcomer`. Two rules seemed to
+A newcomer whose peers gave no answer in 1 s was admitted unchecked. Two rules seemed to
 conflict: a stage gets work only once it agrees with its peers, and a silent peer delays nobody. Waiting was rejected, since with no
 directory a dead peer stays listed for hours.
 
@@ -45,5 +45,5 @@ It costs one kind of message, and one specimen for each stage in a gateway's mem
 
 A gateway that has heard from no checked peer still admits the newcomer, also if it merely hears the newcomer first. It has no input
 that it may send and no answer to compare with, so it can only wait or admit. A new fleet with one dead stage looks the same to it, and
-there a wait would hold everyone up. Only a prompt kept in the directory would always avoid that choice. The guarantees list this limit,
+there a wait would hold everyone up. Only a prompt kept in the directory would always avoid that choice. That remains as `silent-peers-admit-newcomer`,
 and `WarmUp` removes it.

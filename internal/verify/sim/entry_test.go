@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -100,6 +101,14 @@ func TestSilentPeersLetNoWrongNewcomerIn(t *testing.T) {
 			s.expect(wrong == 0, "measured: %d answers were wrong", wrong)
 		})
 	}
+}
+
+func TestKnownAGatewayThatHasHeardNoPeerLetsAWrongNewcomerIn(t *testing.T) {
+	s := newWithWrongNewcomer(t, func(s *script, sound *process) {
+		s.crash(s.gateway(), betweenTurns, false, false)
+		s.after(4*time.Second, s.block(sound, s.startGateway(1)))
+	})
+	known.Fails(t, "silent-peers-admit-newcomer", atMost("wrong answers", s.wrongAnswers(), 0))
 }
 
 func TestSilentPeersDelayNoSoundNewcomer(t *testing.T) {
