@@ -48,6 +48,8 @@ Keeping only the last stage, which has the tokens, was tried first. The earlier 
 
 ## What is left
 
+The wait for a resume fixed only part of `halt-and-resume-redo-step`. In seed 31034562 the drains of both replicas timed out. The first was unbound, with its results, because the second was its heir. That one handed back before it had rebuilt anything, and left. A resume that had missed a token then ran its step again. A fix must keep a replaced binding's results until its heir has rebuilt them. That touches every handover, and was not built. The seed still fails.
+
 If a stage with no peer leaves more than 2.5 s before an earlier one, the earlier one stays until the later one has an heir or the streams have failed.
 
 A halt does not wait for a gateway that has been silent for 7 s.

@@ -88,9 +88,21 @@ From seed 20,000,000, the simulator ran 300,000 seeds in its usual modes, and 20
 | Seed | What happened | Cause | Outcome |
 | --- | --- | --- | --- |
 | 20017363, resumes | Two healthy stages were given up, and ten steps ran twice | Two cuts of the only gateway came 0.8 s apart, and its links to those stages stayed down through both, for 2.2 s. A cut starts a suspect's 1.7 s anew only if the gateway hears nobody for two permits, here 480 ms. The second left a gap of 315 ms | Open: `brief-cuts-redo-steps` |
-| 20096952 | One step ran twice | A first stage's only replica left as its drain timed out. The gateway had three tokens, and the client resumed with two. The simulator excused that only at a last stage | It is `halt-and-resume-redo-step` |
+| 20096952 | One step ran twice | A first stage's only replica left as its drain timed out. The gateway had three tokens, and the client resumed with two. The simulator excused that only at a last stage | Fixed: the stage [stays for a resume](flushing-halts.md#a-token-at-the-gateway-is-not-yet-at-the-client) |
 | 20007447, tiers | A client had no ending after an hour | Every link lost, repeated and reordered frames for that hour, with a window of one position, and there were 1,933 failovers. A batch request got a new position every few minutes, and completed 3 s after the fault | No promise is broken, since batch work may go ten minutes with no progress. The run's limit was not raised, so the seed still fails |
 | 20124561 | A bad request ended five processes, and not three | Only its rebuilds crashed. After two of those, its last token arrived, which had passed that stage earlier. Completing cleared its record. The client had missed that token, and its resume began with no failures | Fixed: a completion clears the record only if a position has passed each failed stage since |
 | 20041799, 20147329 | State outlived a call of 15 s by up to 110 ms, where 10 ms are allowed | Its gateway's session had fallen silent during the call, and the state was freed only at the next look at owners. In the second seed the results then stayed for 23 s, as they should | Fixed: it goes with the call |
 
 Two fixes for the first were argued, and not built. A shorter gap would also break the contact of a gateway whose few holders are merely late. Starting the time anew whenever another link comes back would let one flapping link keep work on an unreachable stage for ever. Both trade a repeated step for the 5 s.
+
+## Three seeds that failed on 63c90d4a
+
+None gave a wrong token. No check was loosened, so all three still fail.
+
+| Seed | What happened | Cause | Outcome |
+| --- | --- | --- | --- |
+| 31034562 | One step ran twice | A halting stage's [heir halted too](flushing-halts.md#what-is-left), and a resume had missed a token | Open: `halt-and-resume-redo-step` |
+| 31094650 | Two steps ran twice | A stream that was not resumable was preempted, so its stages kept no results. Its client came back one token short. The simulator excuses that after a hang-up, but the audit does not count a preempted launch as one | No promise is broken, since only a resumable stream leaves results |
+| 31052357 | The audit saw no progress for 37 s | Every link was noisy. A first stage ran 84 positions of a prompt, and was lost before any news of them reached the gateway. The last stage's standby took over with 64 stored. The first stage's heir then told of 41, which were new to the gateway, so its 30 s began anew. The request later failed as `stalled` | No promise is broken, since progress is what the gateway learns. The audit allows for untold positions only if a later stage's first binding had found them all stored |
+
+No stage halts in the last two.

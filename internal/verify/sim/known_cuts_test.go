@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/verify/known"
 )
@@ -72,4 +73,24 @@ func TestKnownAStreamRunsBesideItsResumeOnANewcomer(t *testing.T) {
 	s.awaitClients()
 	s.expect(c.err == nil && len(s.problems) == 0, "it ended with %v: %q", c.err, s.problems)
 	known.Fails(t, "stream-runs-beside-resume", atMost("steps that ran again", s.stepsAgainSince(0), 0))
+}
+
+// The first holder is let go because it has an heir, and that hands back before it has rebuilt anything.
+func TestKnownAResumeRedoesAStepIfTheHeirHaltsToo(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, oneStage, replicas(2), func(s *setup) { s.standby, s.cost = placement.Never, time.Millisecond })
+	c := s.streaming(2000)
+	first := s.at(c, 0)
+	first.drainWithin(time.Millisecond)
+	s.await("an heir", func() bool { return s.at(c, 0) != first })
+	heir := s.at(c, 0)
+	heir.drainWithin(time.Millisecond)
+	s.runUntil(time.Second, func() bool { return heir.dead })
+	s.runFor(100 * time.Millisecond)
+	c.hangUp(0)
+	s.join(1)
+	s.runFor(time.Second)
+	c.request.Seen = c.request.Seen[:len(c.request.Seen)-1]
+	c.connect()
+	known.Fails(t, "halt-and-resume-redo-step", atMost("steps that ran again", s.finish().RedoneSteps, 0))
 }
