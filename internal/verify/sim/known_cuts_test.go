@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/verify/known"
 )
 
