@@ -113,6 +113,11 @@ func (r *Record) Pass(length int) {
 	r.failures = r.where(func(f failure) bool { return length <= f.Length+1 })
 }
 
+// PassOthers forgets the failures under all completions but one, which has computed the whole answer.
+func (r *Record) PassOthers(tag uint64) {
+	r.failures = r.where(func(f failure) bool { return f.Tag == tag && tag != 0 })
+}
+
 // Leave hands the failures of a completion that has ended to whichever request takes its subject up.
 func (r *Record) Leave(tag uint64) {
 	for i := range r.failures {

@@ -98,6 +98,10 @@ func (s policy) Unrouted(g *owner.Generation, completed bool, now clock.Time) {
 	case completed && !s.outranFailure(g):
 		s.pass(p, s.config.Spec.MaxPositions+1)
 	default:
+		if completed {
+			p.record.PassOthers(p.tag)
+			s.warn(&wire.Warning{Subject: p.record.Subject}) // any other warning only adds to a record
+		}
 		s.noteLastCalls(g, now)
 		p.record.Leave(p.tag)
 		s.share(p.record)

@@ -324,3 +324,22 @@ func TestALastTokenThatWasOnItsWayClearsNoFailure(t *testing.T) {
 	s.verdict()
 	expectNil(t, beyond(s.exits, 3))
 }
+
+// Each copy's last token passes the first stage, which is then killed. So each has got past the kills under the earlier ones.
+func TestKillsUnderCompletedCopiesOfARequestDoNotAddUp(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, replicas(5), func(s *setup) { s.gateways, s.stepDelay = 3, 100*time.Millisecond })
+	c := s.newClient(0, 20, 4)
+	for copies := range 10 {
+		s.await("three tokens", func() bool { return c.done || len(c.request.Seen) == 3 })
+		if c.done || c.refusals > 0 {
+			t.Fatalf("after %d copies had completed, the next was refused: %v", copies, c.err)
+		}
+		first := s.at(c, 0)
+		s.next(record.Stepped, 1)
+		s.after(restartDelay, s.crash(first, betweenTurns, false, false))
+		s.runFor(restartDelay + time.Second)
+		c = s.retry(c, c.request.Sampling.Seed)
+	}
+	s.finish()
+}
