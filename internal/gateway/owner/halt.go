@@ -52,10 +52,15 @@ func (o *Owner) halt(b *Binding, now clock.Time) {
 	heir := b.generation.Spare(b.stage)
 	abrupt := heir == nil || !heir.Ready()
 	if abrupt && b.flushed() {
-		o.send(b.peer, &wire.Flushed{Ref: wire.Ref{Binding: b.id}, Linger: b.generation.hasCursor}, now)
+		o.send(b.peer, &wire.Flushed{Ref: wire.Ref{Binding: b.id}, Linger: b.generation.mayMissResults()}, now)
 	}
 	o.HandOver(b.generation, b.stage, "its drain timed out", abrupt, now)
 	o.repair(b.generation, now)
+}
+
+// mayMissResults is false for a resume that has got no token, or a client could hold a halt for ever by resuming.
+func (g *Generation) mayMissResults() bool {
+	return g.hasCursor && (g.acceptedAt == 0 || g.Length() > g.prompt+g.seen.Length)
 }
 
 func (b *Binding) flushed() bool { return b.phase == yielded && b.generation.in.Cursor >= b.final }

@@ -319,6 +319,24 @@ func TestAHaltWithNoPeerWaitsOnlyWhileAResumeMayCome(t *testing.T) {
 	}
 }
 
+// A client that gets no tokens may well try again and again. The stage's successor may be waiting for it to leave.
+func TestResumesThatGetNoTokenDoNotProlongAHalt(t *testing.T) {
+	t.Parallel()
+	for _, stages := range []int{1, 3} {
+		s := newScript(t, replicas(1), func(s *setup) { s.stages = stages })
+		c := s.streaming(20)
+		leaving := s.at(c, 0)
+		leaving.drainWithin(time.Millisecond)
+		s.runFor(3 * time.Second)
+		c.hangUp(0)
+		s.runFor(time.Second)
+		c.connect()
+		s.expect(s.runUntil(2*time.Second, func() bool { return leaving.dead }), "of %d stages, the first has not left", stages)
+		s.join(1)
+		s.finish()
+	}
+}
+
 func TestStreamsDoNotWaitForAHaltingStageToLeave(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, replicas(2), func(s *setup) { s.stages = 2 })
