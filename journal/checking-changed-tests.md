@@ -121,7 +121,7 @@ With those four excuses switched off, CI's 23,500 seeds still pass, so they hide
 | Two exits of an only replica | 2 clients |
 | A last stage that halted before a resume | 1 of the 5,937 seeds that must redo no step |
 
-The last one lifts the count for the whole run, and not for one stream. It has no row among the known issues. The adapted cases of [the last cases](last-cases.md) change no limit of a verdict. But two are scaled to four cores, and five add a step that makes their fault reachable or gives the operator's command, so those are not the original cases.
+The last one lifted the count for the whole run, and has since been removed. The adapted cases of [the last cases](last-cases.md) change no limit of a verdict. But two are scaled to four cores, and five add a step that makes their fault reachable or gives the operator's command, so those are not the original cases.
 
 ## The mutant "preemption at rest"
 
@@ -137,3 +137,16 @@ Its test failed after 20f6a137, so 8dd64927 also removes a stream's return to it
 So the second patch does not fail the test by itself. With only the first, seed 5 with tiers also shows a step run twice.
 
 The checker is still slow for a stream of thousands of generations, since it compares each with every earlier one.
+
+The mutant now runs in the mode `meddling`. There the first patch alone is caught at seed 1535, in 1.4 s, for a step that was under way at its preemption. The second alone passes that mode's share of 10,000 seeds, and has been removed.
+
+## The fixes after 0e11e2bb
+
+Someone who wrote none of them undid seven of the eight, and each one's test failed. The tests of guests in `status` were only run with their fix. No changed test or checker is laxer. Nearby cases were then scripted in the simulator, before and after:
+
+| Fix | What was tried | Result |
+| --- | --- | --- |
+| A halt waits for a resume | A client resumes every 3 s | **The only replica was still there after two minutes,** where it had left in 0.3 s. Fixed: the tokens that a resume came with do not count |
+| A completed request keeps its failures | Ten copies in turn, each with one to three kills behind its last token | **Up to seven were refused,** where none had been. Fixed: a completion clears the failures under other completions. It must tell the other gateways so, or they bring those back |
+| A silent peer's earlier answer | One or three peers die, freeze, hang or drain as a sound stage joins | It gets work within 0.5 s, or 2 s as a guest. If its only peer computes wrongly, it waits until that has gone: 4.5 s for a freeze and 25 s for a hang, where it took 1 s |
+| A front's silence | Either gateway or both pause for 60 to 900 ms, again and again | The same outcome as before, in all 18 scripts |

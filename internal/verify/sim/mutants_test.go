@@ -123,8 +123,6 @@ var mutants = []struct {
 	}},
 	{"preemption at rest", audit.StepOnce, []patch{
 		{"gateway/owner/preemption.go", "max(at, first.at, first.length) <= g.passed()", "true"},
-		// With kept results, streams return thousands of times, and the checker takes minutes to judge one seed.
-		{"stage/holder/reuse.go", "return h.keptForReturn(m)", "return nil"},
 	}},
 	{"names of one key", "its key had stored none", []patch{
 		{"gateway/owner/names.go", `fmt.Appendf(nil, "client %q", r.Client)`, "nil"},
