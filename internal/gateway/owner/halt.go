@@ -52,7 +52,8 @@ func (o *Owner) halt(b *Binding, now clock.Time) {
 	heir := b.generation.Spare(b.stage)
 	abrupt := heir == nil || !heir.Ready()
 	if abrupt && b.flushed() {
-		madeToken := b.final >= b.generation.prompt
+		// Tokens that a resume came with do not count, or a client could hold a halt for ever by resuming.
+		madeToken := b.final >= b.generation.prompt+b.generation.seen.Length
 		o.send(b.peer, &wire.Flushed{Ref: wire.Ref{Binding: b.id}, Linger: madeToken && b.generation.hasCursor}, now)
 	}
 	o.HandOver(b.generation, b.stage, "its drain timed out", abrupt, now)
