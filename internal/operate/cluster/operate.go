@@ -122,8 +122,11 @@ func (c *Cluster) awaitVacancy(ctx context.Context, s *slot) error {
 	}
 }
 
-// isLeaving reports whether someone else has drained the process, or it has lost its lease.
+// isLeaving reports whether someone else has killed or drained the process, or it has lost its lease.
 func (c *Cluster) isLeaving(ctx context.Context, s *slot, p *process) bool {
+	if isDying(p.pid()) {
+		return true
+	}
 	if s.role == memberRole {
 		return false
 	}

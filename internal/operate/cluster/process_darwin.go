@@ -21,3 +21,6 @@ func pin(path string) error {
 	}
 	return os.WriteFile(path, code, 0o700)
 }
+
+// isDying cannot tell here, so a process counts until it is reaped.
+func isDying(int) bool { return false }
