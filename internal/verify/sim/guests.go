@@ -23,7 +23,7 @@ func (p *process) hostGuests() {
 	if p.paused {
 		return
 	}
-	for _, invitation := range p.court.Invitations(p.owner.Vacancies, p.clock()) {
+	for _, invitation := range p.court.Invitations(p.owner.Vacancies, p.owner.UrgentVacancies, p.clock()) {
 		w.after(w.latency, func() { p.invite(invitation) })
 	}
 	if p.court.Stranded(p.clock()) {
@@ -66,12 +66,18 @@ func (p *process) invite(invitation jury.Invitation) {
 	})
 }
 
+func (p *process) mayStartAnew(now clock.Time) bool {
+	if p.owner != nil {
+		return p.owner.MayStartAnew(now)
+	}
+	return p.holder.MayStartAnew(now)
+}
+
 // visit reports whether the process is a guest.
 func (p *process) visit(invitation jury.Invitation, now clock.Time) bool {
-	mayStartAnew := p.machine.(interface{ MayStartAnew(clock.Time) bool }).MayStartAnew
 	stays := !p.retired && (!p.draining || p.holder.Live() > 0)
-	if !stays || !p.court.MayVisit(mayStartAnew, now) {
-		return stays && p.court.Guest() != nil
+	if !stays || !p.court.MayVisit(invitation, p.mayStartAnew, now) {
+		return stays && p.court.Accepts(invitation, now)
 	}
 	if p.court.KeepsInstance(now) {
 		p.giveUp(p.lease)

@@ -32,6 +32,30 @@ func TestKnownAResumeAtAMuteGatewayRedoesAStep(t *testing.T) {
 	known.Fails(t, "mute-gateway-redoes-step", atMost("steps that ran again", s.stepsAgain(), 0))
 }
 
+// stepsAgainAfterTwoCuts cuts the gateway off twice, and one link stays down from the first cut until after the second.
+func stepsAgainAfterTwoCuts(t *testing.T, second time.Duration) int {
+	t.Helper()
+	s := newScript(t)
+	c := s.streaming(20)
+	gateway, last, all := s.gateway(), s.at(c, 2), s.stagesWhere(anyStage)
+	s.next(record.Stepped, 2)
+	heal := s.part(gateway, []*process{last})
+	s.after(10*time.Millisecond, s.part(gateway, all))
+	s.runFor(time.Second)
+	s.after(second, s.part(gateway, all))
+	s.after(second+linkSpread, heal)
+	s.awaitClients()
+	s.expect(c.err == nil && len(s.problems) == 0, "it ended with %v: %q", c.err, s.problems)
+	return s.stepsAgain()
+}
+
+// Only a cut of over two permits starts a silent holder's time anew.
+func TestKnownASecondBriefCutOfAGatewayRedoesAStep(t *testing.T) {
+	t.Parallel()
+	expectNil(t, atMost("steps that ran again after a longer cut", stepsAgainAfterTwoCuts(t, 400*time.Millisecond), 0))
+	known.Fails(t, "brief-cuts-redo-steps", atMost("steps that ran again", stepsAgainAfterTwoCuts(t, 100*time.Millisecond), 0))
+}
+
 // The first gateway hears neither the hang-up nor its holder, and the resume has not asked the newcomer.
 func TestKnownAStreamRunsBesideItsResumeOnANewcomer(t *testing.T) {
 	t.Parallel()
@@ -48,21 +72,4 @@ func TestKnownAStreamRunsBesideItsResumeOnANewcomer(t *testing.T) {
 	s.awaitClients()
 	s.expect(c.err == nil && len(s.problems) == 0, "it ended with %v: %q", c.err, s.problems)
 	known.Fails(t, "stream-runs-beside-resume", atMost("steps that ran again", s.stepsAgainSince(0), 0))
-}
-
-// The stage leaves once the gateway has its last token, which the client never gets.
-func TestKnownAResumeRedoesAStepOfAStageThatHaltedWithNoPeer(t *testing.T) {
-	t.Parallel()
-	s := newScript(t, oneStage, replicas(1))
-	c := s.streaming(20)
-	leaving := s.at(c, 0)
-	s.next(record.Stepped, 0)
-	c.hangUp(time.Second)
-	leaving.drainWithin(time.Millisecond)
-	s.await("it to leave", func() bool { return leaving.dead })
-	s.runFor(time.Second)
-	s.join(1)
-	s.runFor(time.Second)
-	c.connect()
-	known.Fails(t, "halt-and-resume-redo-step", atMost("steps that ran again", s.finish().RedoneSteps, 0))
 }
