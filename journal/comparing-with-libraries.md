@@ -45,3 +45,21 @@ One run at the start of this work, on 20 cores of a busy machine:
 | Proto.Actor | 464,000 | 10.6 |
 
 NATS fell behind the pace, which gave it larger batches. The line of ratios therefore shows steps a second beside CPU.
+
+## Why not twice
+
+Two attempts on 32 cores gave no figure for baton, probably for this reason. At 8 KiB, dense traffic fills the stages, and the driver took one refusal as fatal before any table was
+printed. The release's driver failed so in one of three runs there. The driver now retries, and all nine of its runs gave a figure.
+
+On 32 quiet cores, 55def934 does [1.40 times](../docs/performance.md#against-messaging-libraries) the best library's steps at 64 B, and the release 1.50 times. In each of three turns
+a step took 5 to 10% more CPU than the release's.
+
+The driver, which is the one gateway, used 0.92 to 0.99 cores in all nine runs of the two versions, while the eight stages were about 40% busy. Its protocol runs under one lock, so it is probably
+the limit. It spends 0.48 to 0.63 µs on a step, and twice the libraries would need 0.43. Two gateways were not tried.
+
+Profiles on three cores of a busy host show no one part to remove. The shares overlap a little.
+
+| Process | Shares of its CPU, % |
+| --- | --- |
+| Gateway | Taking in messages 28, placement's ticks 19, system calls 16, Go's scheduler 10 |
+| Stages | Taking in messages 18, finishing calls 18, system calls 16, the model 15, filling calls 14, ticks 6 |

@@ -2,7 +2,7 @@
 
 ## Method
 
-There were two rounds of runs. In the first, "now" is 198eceef, and "the release" is 4184008. Each series had a fresh guest with 32 cores of AMD EPYC, 128 GiB and Linux 6.18, and no warm-up. One outside referee judged all versions, and checked every token but in 24fc50b's `peak`. [Performance](../docs/performance.md) has each event's worst wait, in the order of the seeds below.
+There were three rounds of runs. In the first, "now" is 198eceef, and "the release" is 4184008. Each series had a fresh guest with 32 cores of AMD EPYC, 128 GiB and Linux 6.18, and no warm-up. One outside referee judged all versions, and checked every token but in 24fc50b's `peak`. [Performance](../docs/performance.md) has each event's worst wait, in the order of the seeds below.
 
 Some runs shared a guest:
 
@@ -58,9 +58,32 @@ It had five such guests, each running one thing at a time, and checked the token
 
 Only `real-speed` had refusals: 106 in the logged run, 447 to 2,900 in those of 461ac3c0, and 2 to 2,460 in four of the release's.
 
+## The third round
+
+It had four such guests, each running one thing at a time. The host withheld under 0.4% of the CPU in every turn.
+
+| Workload | Version | Seeds | Steps a second | CPU a step, µs | GiB |
+| --- | --- | --- | --: | --: | --: |
+| `peak` | dd4f5610 | 95621 to 95623 | 25,378; 25,357; 25,360 | 389; 436; 431 | 14.1; 14.1; 14.2 |
+| | Release | The same | 25,351; 25,376; 25,364 | 438; 413; 421 | 19.6; 14.3; 14.1 |
+| `real-bytes` | 0e11e2bb | 95611 to 95613 | 864; broken; 889 | 6,181; –; 5,588 | 29.0; –; 30.4 |
+| | Release | The same | 665; 725; 758 | 8,911; 4,800; 4,620 | 27.7; 29.7; 28.7 |
+| | 3e18119e | 95612; 95614; 95615 | 741; 892; 879 | 10,853; 5,567; 6,147 | 27.2; 30.3; 30.5 |
+
+In the broken run every token was right, but `baton start` said "already running" of a stage that had been killed 6 s before. `up` counted a process until it was reaped, and now asks the kernel whether it is exiting. That exit was not traced. In the three later runs, exiting processes had a thread that waited for the disk (`submit_bio_wait`), which is the probable cause. The first of those runs was much the worst, and was not traced either. Like the release's costliest, it was its guest's first, so fresh pages are a suspect.
+
+`bench/links.sh` ran on seeds 95601 to 95603, and checks one request in 50. It divides the bytes on loopback by the stages' CPU, less the model's share of their profiles. The earlier 0.55 GB/s had no script and another host, so only these pairs compare.
+
+| | GB/s a core | Stages' CPU a token at 64 B, µs | With TLS |
+| --- | --: | --: | --: |
+| 55def934 | 0.45; 0.44; 0.44 | 106.9; 102.6; 100.3 | 108.0; 106.9; 105.3 |
+| Release | 0.41; 0.43; 0.44 | 99.1; 98.4; 87.9 | 139.9; 138.8; 117.4 |
+
+So without TLS, stages take 4 to 14% more CPU than the release's.
+
 ## Goals
 
-"Now" is the second round where it has a run, and otherwise the first. Misses are bold. A figure marked "earlier" was not repeated, and is of an older commit or another host.
+"Now" is the latest round that has a run. Misses are bold. A figure marked "earlier" was not repeated, and is of an older commit or another host.
 
 | Subject | Goal | The release | Now | Cause of a miss |
 | --- | --- | --- | --- | --- |
@@ -72,13 +95,13 @@ Only `real-speed` had refusals: 106 in the logged run, 447 to 2,900 in those of 
 | First tokens after those, p99 | 2,000 ms | Up to 10,010 | Met in 14 events of 15; **3,729** | Not traced; the host withheld CPU |
 | `whole-zone` | 400; 500 ms | 972; 1,494 | **612; 1,369**; first round **462**; 401 | Late exits and busy survivors; survivors that answer late stretch the timeout |
 | `rolling-losses` | Its own | Two of four missed | Met in both rounds | |
-| `large-stages` | 150; 300; 100 ms | 1,081; 1,247; 19 | 50; 300; **198**, at **3.7 times the CPU**; first round met | Not traced; two thirds of the CPU was the kernel's |
+| `large-stages` | 150; 300; 100 ms | 1,081; 1,247; 19 | 50; 300; **198**, at **3.7 times the CPU**; first round met | [Storing finished turns that nobody reuses](tracing-the-misses.md#four-more-misses), into fresh pages; probably the drain too |
 | `agents` | 150; 100; 400 ms | 155; 175; 304 | 52; 86; 242; first tokens after the drain **514** against 500 | Not traced |
 | `machines-lost` | No worse | | Shorter worst waits; **7 to 9% more CPU**; first tokens' p99 **9 to 24% later** | Probably [the store's thread](quick-exits.md#what-that-thread-cost), since mended; not run again |
-| `peak` | No worse | | Like waits; medians of **5% more CPU and memory** | Perhaps the same for the CPU; not run again |
+| `peak` | No worse | | Like waits and CPU: medians of 431 µs against 421, within the spread | |
 | `herd`, `chat` | No worse | | Every goal met at the same CPU, in one pair each | |
 | Other `machines-*` | No worse | | Not run | |
-| `no-directory` | Its own | Streams stop | Met but for a freeze: **420** ms against 400; first round **426** | Not traced; earlier runs gave 264 to 304 |
+| `no-directory` | Its own | Streams stop | Met but for a freeze: **420** ms against 400; first round **426**; on a busy guest **505; 412**; 303 | [The permit grows](tracing-the-misses.md#four-more-misses) to 256 to 320 ms where four or five gateways use each of eight stages on a core |
 | A node's cost, from 160 to 2,000 stages | Within 20% | Grows | Earlier, simulated: [2 to 17%](dividing-into-cells.md) | |
 | Prefix hits, against one cell's | 95% | | Earlier: 99% | |
 | Packets added by churn | 15% | Earlier: up to 58% | Earlier: 13% at full size; **missed** [in the simulator](batches-under-churn.md) | Scattered streams come home slowly |
@@ -86,13 +109,13 @@ Only `real-speed` had refusals: 106 in the logged run, 447 to 2,900 in those of 
 | 1,000 stages on one host | 1 s | Earlier: 2.3 | Earlier: **1.6** | Not traced; 30 stages share a core |
 | Full size: churn; a machine; a zone | 200; 400; 1,000 ms | | 84e2a07b: **1,812; 1,344 to 6,136; 1,768**, and **3,255 refused** | Probably [starved gateways, and late verdicts](full-size-run.md) |
 | Full size: no directory | No wait or refusal | | 84e2a07b: 316 and 353 ms, where the calm had 512; none refused | |
-| `real-bytes` | Its own | All five missed, and the 5 s | **Four of five waits missed** | The worst waits come with no move, so probably from [calls shared with prompts](real-sizes.md) |
+| `real-bytes` | Its own | All five waits missed in three runs | **Both p99s missed in all six runs;** the kill and the freeze in three, and the move in four; **one failed `start`, and 3 refusals** | The worst waits come with no move, so probably from [calls shared with prompts](real-sizes.md) |
 | First token of 32,768 positions | 3.06 s | Earlier: 14.3 | **4.03**; 2.93; 2.96; **3.16**; 2.97 | A first prompt pays for growing calls and fresh pages |
 | A Python call | 0.44 ms | Earlier: 3.8 to 5.4 | **0.57; 0.51; 0.56** | [Python's time for each step](shared-memory.md) |
-| Links and copies, GB/s a core | 1.75 | Earlier: 0.45 to 0.75 | Earlier: **0.55** | The kernel's TCP alone allows 1.4 |
-| CPU that TLS adds | 15% | Earlier: 40% | Earlier: 1 to 9% | |
-| `peak`'s memory | 14 GiB | 14.3 to 14.9 | **14.5 to 15.8** | Not traced |
-| Over the best library, at 64 B | Twice | Earlier: 1.67 times | Two runs of 1 s on three cores of a busy host: **1.72; 0.99** times the steps a second, and **1.37; 0.75** times the steps for the same CPU | Not traced. Two attempts on 32 cores gave no figure for baton |
+| Links and copies, GB/s a core | 1.75 | 0.41 to 0.44 | **0.44 to 0.45** | [The kernel's TCP alone allows 1.4](real-sizes.md#the-cost-of-a-byte) |
+| CPU that TLS adds | 15% | 41; 41; 34% | 1; 4; 5% | |
+| `peak`'s memory | 14 GiB | 19.6; 14.3; 14.1 | **14.1; 14.1; 14.2** | [Standbys in engines, part-filled blocks, and 17 MiB a stage of Go's runtime and garbage](tracing-the-misses.md#four-more-misses) |
+| Over the best library, at 64 B | Twice | 1.50 times | **1.40** times the steps a second, at **1.29** times the CPU a step | Probably [the one gateway, which uses a whole core](comparing-with-libraries.md#why-not-twice) |
 | Exact answers, against inexact | At most twice | Earlier: up to ten times | Earlier: [up to 1.2 times](exact-batches.md) on one thread | |
 | Against Dynamo and Ray Serve | Twice as good on each row | | [Met](../docs/comparison.md) for a freeze and, with the proxy, a front end's loss; **level elsewhere** | The other waits are near one token's time for all |
-| Unused service features, in `real-speed` | Under 2% | 35.5 to 37.6 µs | 35.2 to 36.7 µs; but **longer waits at the p99**, in all four pairs | Not traced |
+| Unused service features, in `real-speed` | Under 2% | 35.5 to 37.6 µs | 35.2 to 36.7 µs; but **longer waits at the p99**, in all four pairs | Not established. [Side by side at smaller sizes](tracing-the-misses.md#four-more-misses) the waits were alike, and the store's write-back cost 3% of the CPU |
