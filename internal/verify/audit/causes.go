@@ -26,10 +26,15 @@ func (c *Checker) lostForNothing(g *generation, b *binding) bool {
 	return (b.cause == record.Gone || b.cause == record.CutOff) && !c.outOfReach(b.holder, g.owner, b.lost, b.cause == record.CutOff)
 }
 
+// exited reports whether a holder had been made to stop serving by some time on another process's clock.
+func (c *Checker) exited(holder, other *Process, at clock.Time) bool {
+	return !holder.Drained && min(holder.left, holder.end)-c.slack(holder, other) <= at
+}
+
 // outOfReach reports whether an owner had a true cause to do without a holder at some time.
 // A dead link to another stage is one only if the holder was given up for that.
 func (c *Checker) outOfReach(holder, owner *Process, at clock.Time, deadLink bool) bool {
-	if !c.options.AllFaults || holder == nil || !holder.Drained && min(holder.left, holder.end)-c.slack(holder, owner) <= at {
+	if !c.options.AllFaults || holder == nil || c.exited(holder, owner, at) {
 		return true
 	}
 	return slices.ContainsFunc(c.options.Faults, func(f Fault) bool {

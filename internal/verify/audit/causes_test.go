@@ -404,3 +404,35 @@ func TestALossNeedsACauseWhoeverRepeatsTheStep(t *testing.T) {
 		}
 	}
 }
+
+// A stage whose drain has timed out says goodbye a moment before it exits. The client then resumes without the last token.
+func TestAResumeMayRepeatADeliveredStepOfAHolderThatHasExited(t *testing.T) {
+	for name, test := range map[string]struct{ undelivered, exitsLater, drained, broken bool }{
+		"it delivered the result and exited": {},
+		"it never delivered the result":      {undelivered: true, broken: true},
+		"it exits only after the resume":     {exitsLater: true, broken: true},
+		"it chose when to exit":              {drained: true, broken: true},
+	} {
+		s := newScene(Options{AllFaults: true})
+		s.token(1, 0)
+		if test.undelivered {
+			s.step(record.Stepped, 0, 1, 0, 1)
+		} else {
+			s.token(1, 1)
+		}
+		s.do(1, record.Event{Kind: record.Freed, Binding: 1})
+		s.lose(0, 1)
+		exit := s.now + time.Millisecond
+		s.resume(record.HandedOff, 0, 3)
+		s.recompute(3)
+		if test.exitsLater {
+			exit = s.now
+		}
+		s.procs[1].End(exit, true)
+		s.procs[1].Drained = test.drained
+		s.end(record.Completed)
+		if r := s.Finish(s.now); (r.Broken[StepOnce] > 0) != test.broken || r.RedoneSteps != 1 {
+			t.Errorf("%s: got\n%v", name, r)
+		}
+	}
+}

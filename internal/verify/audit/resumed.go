@@ -259,7 +259,14 @@ func dueRebuild(stage int, from int32, earlier *remains, selves []*remains) (end
 // checkLosses asks for the cause of each loss whose results a resume's binding has computed again, as checkRedone does for an heir.
 func (t *trial) checkLosses(b *binding, earlier *remains, from, end int32) {
 	for _, old := range earlier.bindings {
-		if again := max(from, old.unread); old.stage == b.stage && old.lostForNothing && again < min(old.stepped, end) {
+		if old.stage != b.stage || !old.lostForNothing {
+			continue
+		}
+		again := max(from, old.unread)
+		if holder := old.began.process; holder != nil && t.exited(holder, b.holder, t.searched(b)) {
+			again = max(again, earlier.accepted) // what it had delivered was lost by that exit, not by its owner's verdict
+		}
+		if again < min(old.stepped, end) {
 			t.fail(StepOnce, "%v stepped position %d again, whose result generation %x had lost with no fault", b, again, earlier.id)
 		}
 	}
