@@ -27,6 +27,7 @@ Seeds from 5,000,000 up were run in every mode of the simulator, and each failur
 | 5022581, 5093321 | A stage heard of a stream's end seconds after the last fault had healed | Its 30 s count from then |
 | 5209650 | A last stage halted with no heir, and a client then lost its last token on the way. That is no false alarm, but `halt-and-resume-redo-step` | The count of redone steps is not held to 0 in such a run. The checker still judges each |
 | 5203599, tiers | Batch work waited for minutes, and ticks used up the limit on events | The limit grows with the time that such a run gets |
+| 31011974, 31035264, 31041312, 31094823 | A stage with no peer halted, and said goodbye 25 to 175 ms before it exited. A simulated stage records no `Leaving`, so that loss had no cause. A client then resumed without a token that the gateway had accepted | A resume may repeat a step whose token the gateway had, if the holder had exited by then and had not chosen when. The step still counts as redone. Recording `Leaving` instead would also excuse a halt that leaves results undelivered |
 
 ## Known issues that seeds meet
 
@@ -44,5 +45,7 @@ The simulator now tells these from the record, in `excuses.go`, so that they do 
 Seed 5330295 of `MODE=cells` is `mute-gateway-redoes-step`. A gateway could send nothing for 4 s. It still heard its own stages, and so blamed those of another cell, which had a resume's results. Counting only acknowledged frames as contact might end that. It would change every verdict, and was not tried.
 
 Seed 5523695 is `stream-runs-beside-resume`. A gateway had given its holder up, so it missed the news of a resume. It failed over to a stage that had joined just after the resume's search, and both streams ran for 120 ms.
+
+Seed 31035264 is `halt-and-late-resume-redo-step`, the rest of `halt-and-resume-redo-step`. A halting stage stayed its 5 s and left. The client then resumed without a token that had reached the gateway 5.1 s before, and that step ran again. The checker accepts the exit as its cause, but the seed still fails, since a run with only drains and resumes may redo nothing. The three seeds beside it above repeat a step in the same way, and pass because they also have a kill, a cut or a pause.
 
 Seeds 5220011 and 5250012 of `MODE='long histories'` each had a moment at which one more loss would have cost a stream a long rebuild: 6.2 s and 4.6 s.

@@ -73,3 +73,20 @@ func TestKnownAStreamRunsBesideItsResumeOnANewcomer(t *testing.T) {
 	s.expect(c.err == nil && len(s.problems) == 0, "it ended with %v: %q", c.err, s.problems)
 	known.Fails(t, "stream-runs-beside-resume", atMost("steps that ran again", s.stepsAgainSince(0), 0))
 }
+
+// The stage leaves 5 s after the gateway has its last token, which the client never gets.
+func TestKnownALateResumeRedoesAStepOfAStageThatHaltedWithNoPeer(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, oneStage, replicas(1))
+	c := s.streaming(20)
+	leaving := s.at(c, 0)
+	s.next(record.Stepped, 0)
+	c.hangUp(6 * time.Second)
+	leaving.drainWithin(time.Millisecond)
+	s.expect(s.runUntil(6*time.Second, func() bool { return leaving.dead }), "the stage has not left")
+	s.runFor(time.Second)
+	s.join(1)
+	s.runFor(time.Second)
+	c.connect()
+	known.Fails(t, "halt-and-late-resume-redo-step", atMost("steps that ran again", s.finish().RedoneSteps, 0))
+}
