@@ -2,6 +2,40 @@
 
 A model that wrote none of the code ran these, on a busy machine. Each names the commit that it covers.
 
+## The final code
+
+The checker of the next section was lost, so it was built again, and is now on the branch `recordcheck`. Its 32 scenes add bad requests and drains that time out. All were played once on 8e40fd22 with each of two fresh seeds, on 12 cores of a busy machine. The second seed left out the scene of ten minutes.
+
+| Seed | Runs that pass | Faults | Requests | Completed | Tokens checked | Worst wait | `baton audit` clean |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| 7351 | 28 of 32 | 680 | 17,270 | 14,076 | 1,199,735 | 2.8 s | 31 |
+| 2846 | 30 of 31 | 419 | 12,702 | 10,192 | 888,865 | 2.7 s | 31 |
+
+Most other requests were refused, went to a node that was down, or hung up. 151 that could not resume were cut with their gateway or proxy, and 19 were too large for a stage. The worst wait leaves out what the next section's does, and outages of a whole stage. With no directory for 602 s and 295 other faults, no request ended in an error.
+
+No token was wrong on sound machines. Machines made to compute wrongly were shut out within 2.4 s. Before that, 17 wrong answers completed, and 112 requests failed beside them. The only other errors were those of 68 bad requests, of which one ended six processes and none ended more.
+
+| Run | What happened | Whose |
+| --- | --- | --- |
+| `cells-zones`, 7351 | A gateway had relayed a stream, and was then cut off with its zone for 4.7 s. The other cell ran on for 1.8 s. After the cut healed, the gateway launched the stream again and ran 83 of those steps, though a healthy stage still had results of them. `baton audit` flags it too | baton's, and not fixed. The guarantees let a stream run for 2 s beside its resume, but this repeat came after the cut |
+| `guests-return`, 7351 | A stage was started with `--replace` 1 s after the directory returned, while the old one was still a guest. It got the name. The guest served on and had not left after 90 s. No request was hurt | baton's, and not fixed |
+| `wrong`, 7351 | A stream moved to a machine that computed wrongly, and started again before it had a token from it. Its position in flight ran twice | [A stated limit](../docs/guarantees.md#machines-that-compute-wrongly) |
+| `upgrade-3x4`, 7351, and `upgrade-4x2`, 2846 | 78 and 49 positions of a prompt ran twice as it moved | 4184008's. Nothing had been upgraded yet |
+
+On 8e40fd22 the checker notices all 18 spoiled records, an engine that gives a wrong token, and one that reports a step twice. It also fails two builds of baton: one that does not read a leaving stage's log to its end, and one that keeps no results for a resume.
+
+While it was being built, about 115 runs on the commits from 0e11e2bb on found these. No token was wrong on sound machines there either.
+
+| Find | Outcome |
+| --- | --- |
+| Five streams with tokens started again, as in `wrong` above | The guarantees said that only of requests with no token, and now say it of these |
+| A stage was given up 0.7 s after a cut of 440 ms had healed, while it was running steps again. One ran twice | Not fixed. The likely cause is a permit that had grown to over a second, and was revoked in the cut |
+| Two requests ran a step or two again just after their gateway's zone had been cut off. `baton audit` flags the one that was a resume from another cell | Counted as [the stated limit](../docs/guarantees.md#when-a-step-is-computed-again) |
+| A stage whose `/readyz` is first asked with the directory away fails it until the directory returns, though it serves | Not fixed. The checker now asks from the start, as an orchestrator does |
+| Five requests ran positions twice in the upgrade scenes | On 4184008's nodes |
+
+The checker was wrong too, and was corrected before the final runs. It expected answers from a gateway that was not ready yet, moved stages with no directory, started a crashed stage twice, and dated a crash too late. It flagged a stage that was paused between its permit check and its call, and a request that failed on a wrong machine's log-probabilities. It demanded that no stage be `slow` at the end.
+
 ## The check of a record
 
 Clients' requests and engines' steps were recorded on real processes while nodes failed. Every token was compared with a separate copy of the model. [The ninth check](promise-check-9.md) says how repeats are judged, and what was found and fixed before these runs.
@@ -65,7 +99,7 @@ The witness is a second program like the check of a record. It uses the Go API.
 | Promise | Judged by |
 | --- | --- |
 | The same tokens, and none dropped, repeated or changed | Both |
-| No step runs twice | Both. Only the record judges resumed requests. For 78 positions it took baton's word that a repeat was a rebuild |
+| No step runs twice | Both. Only the record judges resumed requests. For 78 positions on c464683f, and 46 on 8e40fd22, it took baton's word that a repeat was a rebuild |
 | No reply from an older epoch | Neither sees frames, so the record takes `baton audit`'s verdict. The witness goes by whose result was used |
 | Every request ends within 30 s of its last progress | Both |
 | The next token within 5 s | Both |
@@ -73,7 +107,7 @@ The witness is a second program like the check of a record. It uses the Go API.
 | A machine that computes wrongly is shut out | The record |
 | A request cannot raise its tier, and a completed one is billed exactly | The record |
 | An inexact model's seen tokens never change | The witness |
-| Kills bar no prompt, and a bad request ends at most eight processes | Neither on c464683f. Those scenes were lost with the earlier checker |
+| Kills bar no prompt, and a bad request ends at most eight processes | The record, on 8e40fd22, with one bad request at a time |
 | Cells of their real size | Neither. The record's have two replicas each |
 | Six hours without the directory | Neither. The record's longest run is ten minutes |
 | Batch work ends after ten minutes with no progress | Neither |
@@ -82,7 +116,7 @@ The witness is a second program like the check of a record. It uses the Go API.
 
 `bad-crash` passed on 33a2d1e2. On a commit before that, one scene had failed.
 
-**`bad-churn` was baton's fault.** Two copies of one request each made the engine exit at their 19th token. After the first token, each copy has its own count. The first ended four of six replicas. The second had ended only one when it was given the last, so nothing held it back. Later an engine that crashes some tokens late emptied another stage. Ten new requests got 503. No accepted request failed but the bad ones. That was not fixed then, and the scene has not been played since.
+**`bad-churn` was baton's fault.** Two copies of one request each made the engine exit at their 19th token. After the first token, each copy has its own count. The first ended four of six replicas. The second had ended only one when it was given the last, so nothing held it back. Later an engine that crashes some tokens late emptied another stage. Ten new requests got 503. No accepted request failed but the bad ones. That was not fixed then, and the scene has not been played with two copies since.
 
 ## The witness
 
