@@ -18,7 +18,7 @@ No token was wrong on sound machines. Machines made to compute wrongly were shut
 | Run | What happened | Whose |
 | --- | --- | --- |
 | `cells-zones`, 7351 | A gateway had relayed a stream, and was then cut off with its zone for 4.7 s. The other cell ran on for 1.8 s. After the cut healed, the gateway launched the stream again and ran 83 of those steps, though a healthy stage still had results of them. `baton audit` flags it too | baton's, and not fixed. The guarantees let a stream run for 2 s beside its resume, but this repeat came after the cut |
-| `guests-return`, 7351 | A stage was started with `--replace` 1 s after the directory returned, while the old one was still a guest. It got the name. The guest served on and had not left after 90 s. No request was hurt | baton's, and not fixed |
+| `guests-return`, 7351 | A stage was started with `--replace` 1 s after the directory returned, while the old one was still a guest. It got the name. The guest served on and had not left after 90 s. No request was hurt | baton's, and not fixed: [`replaced-guest-stays`](guests.md#two-finds-that-stay-open) |
 | `wrong`, 7351 | A stream moved to a machine that computed wrongly, and started again before it had a token from it. Its position in flight ran twice | [A stated limit](../docs/guarantees.md#machines-that-compute-wrongly) |
 | `upgrade-3x4`, 7351, and `upgrade-4x2`, 2846 | 78 and 49 positions of a prompt ran twice as it moved | 4184008's. Nothing had been upgraded yet |
 
@@ -31,7 +31,7 @@ While it was being built, about 115 runs on the commits from 0e11e2bb on found t
 | Five streams with tokens started again, as in `wrong` above | The guarantees said that only of requests with no token, and now say it of these |
 | A stage was given up 0.7 s after a cut of 440 ms had healed, while it was running steps again. One ran twice | Not fixed. The likely cause is a permit that had grown to over a second, and was revoked in the cut |
 | Two requests ran a step or two again just after their gateway's zone had been cut off. `baton audit` flags the one that was a resume from another cell | Counted as [the stated limit](../docs/guarantees.md#when-a-step-is-computed-again) |
-| A stage whose `/readyz` is first asked with the directory away fails it until the directory returns, though it serves | Not fixed. The checker now asks from the start, as an orchestrator does |
+| A stage whose `/readyz` is first asked with the directory away fails it until the directory returns, though it serves | Not fixed: [`first-probe-needs-directory`](guests.md#two-finds-that-stay-open). The checker now asks from the start, as an orchestrator does |
 | Five requests ran positions twice in the upgrade scenes | On 4184008's nodes |
 
 The checker was wrong too, and was corrected before the final runs. It expected answers from a gateway that was not ready yet, moved stages with no directory, started a crashed stage twice, and dated a crash too late. It flagged a stage that was paused between its permit check and its call, and a request that failed on a wrong machine's log-probabilities. It demanded that no stage be `slow` at the end.
