@@ -2,7 +2,7 @@
 
 The cases are 161 scripts, kept outside this repository. Each shows one fault of an earlier version on real processes. They ran four at a time on four cores of a busy host.
 
-| Section | Cases | 605aeaa0: right as written | Right once adapted | c464683f, the last code: right |
+| Section | Cases | 605aeaa0: right as written | Right once adapted | c464683f: right |
 | --- | --: | --: | --: | --: |
 | 1. Wrong answers and lost data | 31 | 30 | 1 | 31 |
 | 2. Steps that run twice | 9 | 9 | | 9 |
@@ -15,6 +15,8 @@ The cases are 161 scripts, kept outside this repository. Each shows one fault of
 The one failure is the known issue `hung-call-holds-bystanders`: two or three of 24 streams wait 23 to 25 s, and all complete. It showed in 4 of 5 runs of c464683f, 0 of 3 of 605aeaa0 and 1 of 6 of 4184008. So it may have become likelier. That was not traced. With a longest call of 2 s declared, all six runs were right, and their longest waits were 2.2 to 3.7 s.
 
 In the earlier round, the three adapted cases about memory, and `few-replicas-killed-collapse`, ran on 1eb29f75. `standby-stays-on-same-machine` failed in its set-up once, since its stream was not on the expected machine. That was not traced, and a second run was right.
+
+After the last fixes they ran again, on 8e40fd22 and, for sections 1 to 3, 6 and 7, on 0accfd68, which has the same serving code. 145 were right as written. Seven more were right with the HAProxy and rollout changes below, or with a ready build of the old version. The hung call failed again. The other eight got no valid run: one needs etcd 3.7, and the cases about members, memory and ten cores were not adapted again.
 
 ## What was adapted
 

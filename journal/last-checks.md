@@ -4,7 +4,7 @@ A model that wrote none of the code ran these, on a busy machine. Each names the
 
 ## The final code
 
-The checker of the next section was lost, so it was built again, and is now on the branch `recordcheck`. Its 32 scenes add bad requests and drains that time out. All were played once on 8e40fd22 with each of two fresh seeds, on 12 cores of a busy machine. The second seed left out the scene of ten minutes.
+The checker of the next section was lost, so it was built again, outside this repository's tree. Its 32 scenes add bad requests and drains that time out. All were played once on 8e40fd22 with each of two fresh seeds, on 12 cores of a busy machine. The second seed left out the scene of ten minutes.
 
 | Seed | Runs that pass | Faults | Requests | Completed | Tokens checked | Worst wait | `baton audit` clean |
 | --- | --: | --: | --: | --: | --: | --: | --: |
@@ -35,6 +35,8 @@ While it was being built, about 115 runs on the commits from 0e11e2bb on found t
 | Five requests ran positions twice in the upgrade scenes | On 4184008's nodes |
 
 The checker was wrong too, and was corrected before the final runs. It expected answers from a gateway that was not ready yet, moved stages with no directory, started a crashed stage twice, and dated a crash too late. It flagged a stage that was paused between its permit check and its call, and a request that failed on a wrong machine's log-probabilities. It demanded that no stage be `slow` at the end.
+
+On 8e40fd22, `go test -timeout 30m ./...` passed in a fresh clone on two cores, in 20 minutes. On 0e11e2bb, `make test-pods` passed with no failed request.
 
 ## The check of a record
 
