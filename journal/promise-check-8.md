@@ -81,7 +81,33 @@ It was adapted as [before](last-checks.md#the-witness): a state may run again if
 | c464683f | 8231 | `long` and `unlucky`, as a control | 7 | None |
 | c464683f | 8232 | All | 2.5 | None |
 | c464683f | 8234 | All | 3.5 | None |
+| 8e40fd22 | 8341 | All | 2 | Two refusals |
+| 8e40fd22 | 8342 | All | 2 | None |
+| 8e40fd22 | 8343 | All | 2 | `step-once` once, `five-seconds` twice, and 31 refusals |
 
-c464683f is the final code, and was judged with the mended rule. So two of three fresh seeds pass, with all 29 promises tried and the upgrade from 4184008. They had 40,659 requests and 812 faults, and the longest wait with no excuse was 2.5 s.
+c464683f was judged with the mended rule. On it, two of three fresh seeds pass, with all 29 promises tried and the upgrade from 4184008. They had 40,659 requests and 812 faults, and the longest wait with no excuse was 2.5 s.
 
 Seed 8231 stands as a failure. Its prompt of 129,572 tokens took 6.1 s longer than alone. But it was a quarter slower already before the kill, and its stages moved eight times for being slow. The refusals were all in `unlucky`, and began before any fault.
+
+On 8e40fd22, on a busy host, one of three fresh seeds passes. They had 58,497 requests and 1,218 faults, and no wrong token. The repeated step is traced below. These are **untraced**, and had no control with more cores:
+
+- **`refusals`, seeds 8341 and 8343.** All were in `unlucky`. The five that the reports print are 429s, within a second of the kill of three replicas.
+- **`five-seconds`, seed 8343.** In `resets`, two requests with prompts of 20,000 tokens waited 5.96 and 5.67 s with no excuse. That scene had no failover.
+
+## A resume just after a cut ran a step twice
+
+In `gateways` with seed 8343, gateway/0 was cut off for 8 s from both replicas of stage 0, and from nothing else.
+
+| Seconds after the cut healed | What the records and the log show |
+| --: | --- |
+| 0.007 | gateway/0 hears fake/r0/s0, and takes ten streams back from fake/r1/s0 |
+| 0.212 | fake/r1/s0 steps position 36 of a stream of gateway/1 |
+| 0.216 | That stream's client has hung up, and resumes at gateway/0 |
+| 0.247 | fake/r0/s0 steps position 36 again |
+| 0.986 | gateway/0 hears fake/r1/s0, which keeps the result for 4 s more |
+
+The gateway heard the other stages throughout, so it counted the silence against the two holders. They kept their work only because neither had a peer that answered (`timedOut` in package health). The first to come back was that peer, so the other was given up at once. A resume's search does not ask a holder that is given up. TCP's timers would explain the second between the two links, but no packets were recorded.
+
+The audit excuses a gateway's cut for only about a permit after its end, and so reported the step. This is the new known issue `resume-after-cut-redoes-step`. Its nearest kin, `mute-gateway-redoes-step` and `brief-cuts-redo-steps`, need cells or two cuts.
+
+It is no regression since 0e11e2bb. The scripted test repeats one step there too, with the same verdicts at the same times, and none if both links come back together. Older commits were not tried. Nor was a fix: one could start a silent holder's time anew when its first peer returns, which would delay the failover if it is really lost.

@@ -57,6 +57,44 @@ func TestKnownASecondBriefCutOfAGatewayRedoesAStep(t *testing.T) {
 	known.Fails(t, "brief-cuts-redo-steps", atMost("steps that ran again", stepsAgainAfterTwoCuts(t, 100*time.Millisecond), 0))
 }
 
+// stepsAgainAfterACutFromAStage cuts a gateway off from both holders of a stage. One link comes back
+// some time after the other, and a stream that another gateway runs on that holder is resumed here.
+func stepsAgainAfterACutFromAStage(t *testing.T, lag time.Duration) int {
+	t.Helper()
+	s := newScript(t, twoGateways, replicas(2))
+	c := s.request(20, 800)
+	s.awaitTokens(c, 5)
+	gateway := s.pick(func(p *process) bool { return p.owner != nil && p != c.stream.gateway })
+	late := s.at(c, 0)
+	for placed := false; !placed; {
+		stays := s.newClient(0, 20, 800)
+		stays.via, stays.request.Resumable = gateway, false // or it would be sent away
+		s.awaitTokens(stays, 1)
+		placed = s.at(stays, 0) == late
+	}
+	heal := s.part(gateway, []*process{late})
+	s.after(8*time.Second, s.part(gateway, s.stagesWhere(func(p *process) bool { return p.info.Stage == 0 && p != late })))
+	s.after(8*time.Second+lag, heal)
+	s.runFor(8 * time.Second)
+	s.await("it to admit again", func() bool { return gateway.owner.Admits(gateway.clock()) == nil })
+	s.runFor(200 * time.Millisecond)
+	steps := s.count(record.Stepped, late)
+	s.await("a step", func() bool { return s.count(record.Stepped, late) > steps })
+	c.hangUp(0)
+	c.via = gateway
+	c.connect()
+	s.awaitClients()
+	s.expect(c.err == nil && len(s.problems) == 0, "it ended with %v: %q", c.err, s.problems)
+	return s.stepsAgain()
+}
+
+// A silent holder keeps its work only while it has no peer, so it is given up as soon as the first link is back.
+func TestKnownAResumeJustAfterACutFromAStageRedoesAStep(t *testing.T) {
+	t.Parallel()
+	expectNil(t, atMost("steps that ran again with both links back", stepsAgainAfterACutFromAStage(t, 0), 0))
+	known.Fails(t, "resume-after-cut-redoes-step", atMost("steps that ran again", stepsAgainAfterACutFromAStage(t, time.Second), 0))
+}
+
 // The first gateway hears neither the hang-up nor its holder, and the resume has not asked the newcomer.
 func TestKnownAStreamRunsBesideItsResumeOnANewcomer(t *testing.T) {
 	t.Parallel()
