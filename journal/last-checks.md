@@ -17,7 +17,7 @@ No token was wrong on sound machines. Machines made to compute wrongly were shut
 
 | Run | What happened | Whose |
 | --- | --- | --- |
-| `cells-zones`, 7351 | A gateway had relayed a stream, and was then cut off with its zone for 4.7 s. The other cell ran on for 1.8 s. After the cut healed, the gateway launched the stream again and ran 83 of those steps, though a healthy stage still had results of them. `baton audit` flags it too | baton's, and not fixed. The guarantees let a stream run for 2 s beside its resume, but this repeat came after the cut |
+| `cells-zones`, 7351 | A gateway had relayed a stream, and was then cut off with its zone for 4.7 s. The other cell ran on for 1.8 s. After the cut healed, the gateway launched the stream again and ran 83 of those steps, though a healthy stage still had results of them. `baton audit` flags it too | baton's, and not fixed: `cut-front-redoes-steps`. In the cut the gateway had resumed it in its own zone, so probably nothing pointed to the other cell any more. The test repeats one step in such a cut, but that its cause is the same was not shown |
 | `guests-return`, 7351 | A stage was started with `--replace` 1 s after the directory returned, while the old one was still a guest. It got the name. The guest served on and had not left after 90 s. No request was hurt | baton's, and not fixed: [`replaced-guest-stays`](guests.md#two-finds-that-stay-open) |
 | `wrong`, 7351 | A stream moved to a machine that computed wrongly, and started again before it had a token from it. Its position in flight ran twice | [A stated limit](../docs/guarantees.md#machines-that-compute-wrongly) |
 | `upgrade-3x4`, 7351, and `upgrade-4x2`, 2846 | 78 and 49 positions of a prompt ran twice as it moved | 4184008's. Nothing had been upgraded yet |

@@ -149,3 +149,15 @@ func TestKnownALateResumeRedoesAStepOfAStageThatHaltedWithNoPeer(t *testing.T) {
 	c.connect()
 	known.Fails(t, "halt-and-late-resume-redo-step", atMost("steps that ran again", s.finish().RedoneSteps, 0))
 }
+
+// The gateway goes on with the stream inside its own zone, whose leases then end.
+func TestKnownARelayedStreamRedoesStepsAfterItsGatewaysZoneWasCutOff(t *testing.T) {
+	s := newCells(t)
+	c, _ := s.relayedTurn()
+	s.patient = true
+	heal := s.cutZone(append(s.stagesOf(2)[:4], c.via))
+	s.runFor(4700 * time.Millisecond)
+	heal()
+	s.awaitClients()
+	known.Fails(t, "cut-front-redoes-steps", atMost("steps that ran again", s.stepsAgain(), 0))
+}
