@@ -106,3 +106,15 @@ None gave a wrong token. No check was loosened, so all three still fail.
 | 31052357 | The audit saw no progress for 37 s | Every link was noisy. A first stage ran 84 positions of a prompt, and was lost before any news of them reached the gateway. The last stage's standby took over with 64 stored. The first stage's heir then told of 41, which were new to the gateway, so its 30 s began anew. The request later failed as `stalled` | No promise is broken, since progress is what the gateway learns. The audit allows for untold positions only if a later stage's first binding had found them all stored |
 
 No stage halts in the last two.
+
+## Fresh seeds on 8e40fd22
+
+Five of 300,000 seeds from 32,000,000 failed. Each fails again with `make sim SEED=n`. None has been traced to its cause, so none is matched to a known issue or has a test of its own.
+
+| Seed | Kind of run | What happened |
+| --- | --- | --- |
+| 32122014 | `planned` | Two steps ran again after a hang-up |
+| 32027066 | `storm` | One step ran again after a hang-up |
+| 32005481 | `unhealed` | A client never got its ending |
+| 32058505 | `storm` | A request failed as `stalled`, which the simulator calls needless |
+| 32027481 | `poison` | More processes ended than the simulator allows for its bad requests |
