@@ -21,6 +21,7 @@ type directoryCommand struct {
 	Listen     string   `default:"127.0.0.1:2379" help:"Where nodes reach this member. Beyond loopback it needs --key."`
 	PeerListen string   `default:"127.0.0.1:2380" help:"Where the other members reach this one."`
 	Peers      []string `placeholder:"NAME=HOST:PORT" help:"Every member's name and --peer-listen. Three members survive the loss of one, and five of two. Without it, this member is alone. To change the members, restart each in turn with the new list, and then stop those that it leaves out. A member takes a new address only after \"baton member move\"."`
+	NewCluster bool     `help:"Your word that this is the cluster's first start. Give it to all members, and never again. Members that start empty without it may have replaced others, so stages and gateways serve as guests until \"baton free-names --first-start\"."`
 	Metrics    string   `placeholder:"HOST:PORT" help:"Serve Prometheus metrics, profiles, /livez and /readyz here. Profiles need the operator's token, and beyond loopback so do metrics."`
 
 	tokenFlag
@@ -64,7 +65,8 @@ func (c *directoryCommand) Run(ctx context.Context) error {
 		return err
 	}
 	config := member.Config{
-		Name: c.Name, DataDir: c.DataDir, ClientAddress: c.Listen, PeerAddress: c.PeerListen, Peers: c.peers, Logger: c.startLogging(),
+		Name: c.Name, DataDir: c.DataDir, ClientAddress: c.Listen, PeerAddress: c.PeerListen, Peers: c.peers,
+		NewCluster: c.NewCluster, Logger: c.startLogging(),
 	}
 	var err error
 	if config.TLS, err = c.keyTLS(); err != nil {

@@ -40,7 +40,7 @@ func batonDrive(d *driver) {
 	node := batonNode(addresses[0])
 	must(member.Start(ctx, member.Config{
 		Name: "only", DataDir: dataDir, ClientAddress: addresses[0], PeerAddress: addresses[1],
-		Peers: map[string]string{"only": addresses[1]},
+		Peers: map[string]string{"only": addresses[1]}, NewCluster: true,
 	}))
 	for replica := range d.Replicas {
 		d.spawnReplica(replica, addresses[0])

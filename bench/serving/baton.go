@@ -39,7 +39,7 @@ func startBaton(c *cluster, tuned bool) error {
 	if tuned {
 		env = append(env, "BATON_LEASE=15s") // no longer, since a new directory waits one lease before it grants a name
 	}
-	c.launch("directory", c.cores.back, nil, batonProgram, "directory", "--data-dir", filepath.Join(c.dir, "directory"))
+	c.launch("directory", c.cores.back, nil, batonProgram, "directory", "--new-cluster", "--data-dir", filepath.Join(c.dir, "directory"))
 	var probes []string
 	for i := range workers {
 		name, metrics := fmt.Sprint("stage", i), fmt.Sprint("127.0.0.1:", 9000+i)

@@ -42,10 +42,12 @@ func (d *Directory) Claim(ctx context.Context, record directory.Record) (directo
 	go (&upkeep{dir: d}).rescueIfStuck(ctx)
 
 	record.Meta = bytes.Clone(record.Meta)
+	d.speakFor(record.Juror.ID, nil)
 	for {
 		held, err := d.tryClaim(atPace(ctx, claimPace), record)
 		switch {
 		case err == nil:
+			d.speakFor(record.Juror.ID, held)
 			return held, nil
 		case errors.Is(err, directory.ErrHeld):
 			return nil, err
@@ -79,10 +81,10 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record) (*lea
 	claim := txn.If(txn.Missing(name)).Then(
 		txn.Put(name, encodeRecord(record, era.Numbering, token, d.lease)), txn.Put(beat, heartbeat{lease: d.lease, jurors: first.Jurors}.encode()))
 	if record.Extensible && !jury.IsGuestIn(record.Name, era.Incarnation) {
-		claim.Compare = append(claim.Compare, txn.Missing(d.keys.closed()))
+		claim.Compare = append(claim.Compare, txn.Missing(d.keys.closed()), txn.Missing(d.keys.doubt()))
 	}
 	sent := clock.Now()
-	reply, err := d.write(ctx, era, txn.Else(claim, txn.GetAll(d.keys.beat(record.Name, "")), txn.Get(name)))
+	reply, err := d.write(ctx, era, txn.Else(claim, txn.GetAll(d.keys.beat(record.Name, "")), txn.Get(name), txn.Get(d.keys.doubt())))
 	if errors.Is(err, errEraOver) {
 		// A try may have got through before a restart. Its record would be in the way of the next claim.
 		undo := txn.Else(txn.If(txn.Missing(beat)).Then(), txn.Delete(beat), txn.Delete(name))
@@ -96,8 +98,12 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record) (*lea
 	created := reply.Header.Revision
 	if !reply.Succeeded {
 		found := d.beatOf(record.Name, txn.All(reply, 0))
-		if txn.One(reply, 1) == nil { // so the directory is closed
-			return nil, &directory.ReservedError{Guest: jury.GuestName(record.Name, era.Incarnation, 0)}
+		if txn.One(reply, 1) == nil { // so the directory is closed, or in doubt
+			doubt, err := decodeDoubt(txn.One(reply, 2))
+			if err != nil {
+				return nil, err
+			}
+			return nil, &directory.ReservedError{Guest: jury.GuestName(record.Name, era.Incarnation, doubt.ID)}
 		}
 		if found == nil {
 			return nil, directory.ErrHeld

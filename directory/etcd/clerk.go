@@ -104,8 +104,11 @@ func (d *Directory) Report(ctx context.Context, report directory.Report) error {
 }
 
 func (d *Directory) tryReport(ctx context.Context, era *era, report directory.Report) (done bool, err error) {
-	reply, err := d.pool.txn(ctx, txn.If().Then(txn.Get(d.keys.roll()), txn.Get(d.keys.closed())))
+	reply, err := d.pool.txn(ctx, txn.If().Then(txn.Get(d.keys.roll()), txn.Get(d.keys.closed()), txn.Get(d.keys.doubt())))
 	if err != nil {
+		return false, err
+	}
+	if tried, err := d.answerDoubt(ctx, txn.One(reply, 2), report.Done, false); tried || err != nil {
 		return false, err
 	}
 	var roll jury.Roll
@@ -141,13 +144,31 @@ func (d *Directory) FreeReserved(ctx context.Context) (names []string, closed bo
 		err = d.freeMarked(ctx, beats)
 	}
 	if err == nil && closed {
-		_, err = d.pool.txn(ctx, txn.If().Then(txn.Delete(d.keys.closed()), txn.Put(d.keys.roll(), encode(jury.Roll{Waived: true}))))
+		err = d.open(ctx, txn.If(), txn.Delete(d.keys.doubt()), txn.Put(d.keys.roll(), encode(jury.Roll{Waived: true})))
 	}
 	return d.keys.namesOfBeats(beats), closed, err
 }
 
+// ConfirmFirstStart is an operator's word that no cluster came before this one, so its names are free.
+// It frees no name that has had a holder, and fails if a gateway has told of an earlier cluster.
+func (d *Directory) ConfirmFirstStart(ctx context.Context) error {
+	return d.open(ctx, txn.If(txn.Missing(d.keys.roll())))
+}
+
+func (d *Directory) open(ctx context.Context, guard txn.Builder, more ...txn.Op) error {
+	if _, _, err := d.enter(ctx, 0); err != nil { // or the first claim would close it
+		return err
+	}
+	reply, err := d.pool.txn(ctx, txn.Else(guard.Then(append(more, txn.Delete(d.keys.closed()))...), txn.Get(d.keys.closed())))
+	if err == nil && !reply.Succeeded && txn.One(reply, 0) != nil {
+		return errors.New("this is no first start: a gateway knows of an earlier directory, whose nodes may still hold names")
+	}
+	return err
+}
+
 func (d *Directory) readMarked(ctx context.Context) (beats []string, closed bool, err error) {
-	reply, err := d.read(ctx, readTimeout, txn.GetAll(d.keys.beats("")), txn.Get(d.keys.closed()))
+	reply, err := d.read(ctx, readTimeout, txn.GetAll(d.keys.beats("")), txn.Get(d.keys.closed()), txn.Get(d.keys.doubt()),
+		txn.Get(quiet.AllClosedKey(DefaultPrefix)))
 	if err != nil {
 		return nil, false, err
 	}
@@ -156,7 +177,8 @@ func (d *Directory) readMarked(ctx context.Context) (beats []string, closed bool
 			beats = append(beats, key)
 		}
 	}
-	return beats, txn.One(reply, 1) != nil, nil
+	startsClosed := txn.One(reply, 3) != nil && txn.One(reply, 4) == nil
+	return beats, txn.One(reply, 1) != nil || txn.One(reply, 2) != nil || startsClosed, nil
 }
 
 func (k keys) namesOfBeats(beats []string) (names []string) {

@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -28,44 +29,69 @@ type era struct {
 	format.Numbering
 	format   []byte       // the format key's value, which guards whatever must not outlast the era
 	revision atomic.Int64 // the highest that a reply has shown
+	// reached is the highest that is known to be of this era. A renewal's reply does not say which era it is of.
+	reached atomic.Int64
+	doubt   int64 // the revision that raised the doubt with which this client found it, or 0
 }
 
-// enter reads the present era, and starts one if the directory is empty. It also returns the quiet
-// key, if the era is so new that the holders of an earlier one may still believe in their leases,
-// and makes the quiet last for lease at least.
-func (d *Directory) enter(ctx context.Context, lease time.Duration) (*era, *mvccpb.KeyValue, error) {
+// bars are the keys that keep an era from granting names. Each may be nil.
+type bars struct {
+	// quiet exists while the era is so new that the holders of an earlier one may still believe in their leases.
+	quiet, doubt *mvccpb.KeyValue
+}
+
+// enter reads the present era, and makes its quiet time last for lease at least. It starts an incarnation if the
+// directory is empty, or lacks what this client has seen. Otherwise it tells a directory in doubt that it does not.
+func (d *Directory) enter(ctx context.Context, lease time.Duration) (*era, bars, error) {
 	for {
-		reply, err := d.pool.txn(ctx, txn.If().Then(txn.Get(d.keys.format()), txn.Get(d.keys.quiet())))
-		if err != nil {
-			return nil, nil, err
+		if present, found, err := d.tryEnter(ctx, lease); present != nil || err != nil {
+			return present, found, err
 		}
-		format, quiet := txn.One(reply, 0), txn.One(reply, 1)
-		if format == nil {
-			if _, err := d.pool.txn(ctx, d.newEra(txn.Missing(d.keys.format()))); err != nil {
-				return nil, nil, err
-			}
-			continue
-		}
-		stored, err := d.keys.decodeFormat(format.Value)
-		if err != nil {
-			return nil, nil, err
-		}
-		if quiet != nil && quietTime(quiet) < lease {
-			// The wipe took all record of how long leases were, so each client speaks for those that it knows.
-			longer := txn.If(txn.WrittenAt(d.keys.quiet(), quiet.ModRevision)).Then(d.putQuiet(lease))
-			if _, err := d.pool.txn(ctx, longer); err != nil {
-				return nil, nil, err
-			}
-			continue
-		}
-		known := d.era.Load()
-		if known == nil || !bytes.Equal(known.format, format.Value) {
-			known = &era{Numbering: stored.Numbering(), format: format.Value}
-			known.revision.Store(reply.Header.Revision)
-			d.era.Store(known)
-		}
-		return known, quiet, nil
 	}
+}
+
+// tryEnter returns no era if it has had to write first.
+func (d *Directory) tryEnter(ctx context.Context, lease time.Duration) (_ *era, found bars, err error) {
+	known := cmp.Or(d.era.Load(), &era{})
+	reached := known.reached.Load() // before the read, which cannot then be the older of the two
+	reply, err := d.pool.txn(ctx, txn.If().Then(txn.Get(d.keys.format()), txn.Get(d.keys.quiet()), txn.Get(d.keys.doubt())))
+	if err != nil {
+		return nil, found, err
+	}
+	format, found := txn.One(reply, 0), bars{quiet: txn.One(reply, 1), doubt: txn.One(reply, 2)}
+	if format == nil {
+		closeIfDue := txn.If(txn.Exists(quiet.AllClosedKey(DefaultPrefix))).Then(quiet.Close(string(d.keys)))
+		_, err := d.pool.txn(ctx, d.newEra(txn.Missing(d.keys.format()), txn.Nest(closeIfDue)))
+		return nil, found, err
+	}
+	stored, err := d.keys.decodeFormat(format.Value)
+	if err != nil {
+		return nil, found, err
+	}
+	present := known
+	if !bytes.Equal(known.format, format.Value) {
+		present = &era{Numbering: stored.Numbering(), format: format.Value, doubt: found.doubt.GetCreateRevision()}
+		present.revision.Store(reply.Header.Revision)
+		resumed := format.ModRevision
+		if present.doubt != 0 && present.doubt != known.doubt { // they may have resumed again since
+			resumed = present.doubt
+		}
+		if present.Incarnation == known.Incarnation && resumed <= reached {
+			return nil, found, d.endOldCopy(ctx, present, resumed, reached)
+		}
+	}
+	if found.quiet != nil && quietTime(found.quiet) < lease {
+		// The wipe took all record of how long leases were, so each client speaks for those that it knows.
+		_, err := d.pool.txn(ctx, txn.If(txn.WrittenAt(d.keys.quiet(), found.quiet.ModRevision)).Then(d.putQuiet(lease)))
+		return nil, found, err
+	}
+	jurors, leased := d.ownJurors()
+	if tried, err := d.answerDoubt(ctx, found.doubt, jurors, leased); tried || err != nil {
+		return nil, found, err
+	}
+	present.reached.Store(reply.Header.Revision)
+	d.era.Store(present)
+	return present, found, nil
 }
 
 // enterOpen is enter, but waits until the quiet time is over.
@@ -76,7 +102,8 @@ func (d *Directory) enterOpen(ctx context.Context) (*era, error) {
 	}
 	var waiting quietID
 	for end := clock.Time(0); ; {
-		era, quiet, err := d.enter(ctx, d.lease)
+		era, found, err := d.enter(ctx, d.lease)
+		quiet := found.quiet
 		if err != nil || quiet == nil {
 			return era, err
 		}
@@ -100,6 +127,7 @@ func (d *Directory) enterOpen(ctx context.Context) (*era, error) {
 func (d *Directory) newEra(guard *pb.Compare, more ...txn.Op) *pb.TxnRequest {
 	return txn.If(guard).Then(append(more,
 		txn.Delete(d.keys.roll()),
+		txn.Delete(d.keys.doubt()),
 		txn.DeleteAll(d.keys.acks("")),
 		txn.DeleteAll(d.keys.name("")),
 		txn.DeleteAll(d.keys.beats("")),
@@ -114,7 +142,7 @@ func (d *Directory) putQuiet(wait time.Duration) txn.Op {
 }
 
 func quietTime(quiet *mvccpb.KeyValue) time.Duration {
-	wait, _ := time.ParseDuration(string(quiet.Value)) // if unreadable it is zero, and enter raises it
+	wait, _ := time.ParseDuration(string(quiet.GetValue())) // if unreadable it is zero, and enter raises it
 	return wait
 }
 
@@ -134,15 +162,19 @@ func (d *Directory) checkRevision(ctx context.Context, era *era, floor, revision
 		if present.Incarnation != era.Incarnation {
 			return errEraOver
 		}
-		reply, err := d.pool.txn(ctx, d.newEra(d.during(present), quiet.Close(string(d.keys))))
-		if err != nil {
+		if err := d.endOldCopy(ctx, present, revision, floor); err != nil {
 			return err
 		}
-		if reply.Succeeded {
-			d.log.Error("the directory went back to an old copy of itself, so every name must be claimed again",
-				"revision", revision, "seen", floor)
-		}
 	}
+}
+
+// endOldCopy starts a closed incarnation, unless the era has ended already.
+func (d *Directory) endOldCopy(ctx context.Context, present *era, revision, seen int64) error {
+	reply, err := d.pool.txn(ctx, d.newEra(d.during(present), quiet.Close(string(d.keys))))
+	if reply.GetSucceeded() {
+		d.log.Error("the directory went back to an old copy of itself, so every name must be claimed again", "revision", revision, "seen", seen)
+	}
+	return err
 }
 
 // write runs a transaction within an era, or returns errEraOver. Its Else must only read.
@@ -162,5 +194,6 @@ func (d *Directory) write(ctx context.Context, era *era, request *pb.TxnRequest)
 	if err := d.checkRevision(ctx, era, floor, reply.Header.Revision); err != nil {
 		return nil, err
 	}
+	era.reached.Store(reply.Header.Revision)
 	return reply, nil
 }

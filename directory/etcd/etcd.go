@@ -72,6 +72,7 @@ type Directory struct {
 
 	mu      sync.Mutex
 	waiting map[string]*sighting // by name: the holders that have stood in Claim's way
+	jurors  jurorLeases
 }
 
 // Open checks the configuration. It connects only when first used, so the members may be down.
@@ -99,7 +100,7 @@ func Open(cfg Config) (*Directory, error) {
 	}
 	d := &Directory{
 		lease: lease, keys: keys(prefix), observer: cfg.Observer, log: log, flushLog: flushLog, pool: pool,
-		reaping: make(chan struct{}, 1), waiting: map[string]*sighting{},
+		reaping: make(chan struct{}, 1), waiting: map[string]*sighting{}, jurors: jurorLeases{},
 	}
 	d.closed, d.close = context.WithCancel(context.Background())
 	go pool.followNames(d.closed)

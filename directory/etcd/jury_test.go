@@ -43,11 +43,17 @@ type juror struct {
 
 func (b bed) juror(cfg etcd.Config, name, folder string) *juror {
 	b.Helper()
+	return b.node(cfg, name, &node.JurorConfig{Folder: folder})
+}
+
+// node is juror for one that may serve on no jury.
+func (b bed) node(cfg etcd.Config, name string, asJuror *node.JurorConfig) *juror {
+	b.Helper()
 	j := &juror{}
 	var err error
 	j.Node, err = node.New(node.Config{
 		Directory: b.open(cfg), Transport: tcp.New(tcp.Config{}), Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
-		Load: func() int { return 0 }, Reclaim: true, Juror: &node.JurorConfig{Folder: folder},
+		Load: func() int { return 0 }, Reclaim: true, Juror: asJuror,
 	}, &j.machine)
 	b.must(err)
 	b.Cleanup(j.kill)
@@ -68,9 +74,14 @@ func (j *juror) kill() { j.Stop(errors.New("killed")) }
 // awaitJuries waits until there are so many live heartbeats, and each names as many jurors.
 func (b bed) awaitJuries(size int) {
 	b.Helper()
+	b.awaitJuriesUnder(etcd.DefaultPrefix, size)
+}
+
+func (b bed) awaitJuriesUnder(prefix string, size int) {
+	b.Helper()
 	store := b.store(b.members[0].ClientAddress)
 	conformance.Eventually(b.T, "every jury is full", func() bool {
-		reply, err := store.Txn(b.Context(), txn.If().Then(txn.GetAll(etcd.DefaultPrefix+"beats/")))
+		reply, err := store.Txn(b.Context(), txn.If().Then(txn.GetAll(prefix+"beats/")))
 		if err != nil {
 			return false
 		}
@@ -231,6 +242,7 @@ func TestAHolderWhoseNameASecondClusterHasGoesOnAsAGuest(t *testing.T) {
 	mend := path.cut()
 	b.members.Kill()
 	b.wipe(b.members...)
+	b.members[0].NewCluster = true // by mistake
 	b.must(b.members.Start())
 	twin := b.juror(etcd.Config{}, "a", "")
 	mend()

@@ -32,6 +32,9 @@ type lease struct {
 	relays  []*relay.Client // by endpoint
 	stop    context.CancelFunc
 	latency time.Duration // of the last renewal
+	// doubted is the format of the last era in which the lease was renewed after a lapse, first at doubtedAt.
+	doubted   []byte
+	doubtedAt clock.Time
 
 	metaMu  sync.Mutex
 	written int64 // the record's last revision
@@ -161,7 +164,9 @@ func (l *lease) renew(ctx context.Context, load int) (clock.Time, error) {
 		return 0, err
 	}
 	l.latency = clock.Now() - got.sent
-	l.Extend(got.sent)
+	if l.trustsRenewal(ctx, h, got.sent) {
+		l.Extend(got.sent)
+	}
 	return got.sent, nil
 }
 

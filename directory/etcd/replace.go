@@ -68,13 +68,17 @@ func (r *replacement) step(ctx context.Context) error {
 	case key == r.next.beat || key == r.next.beat+markedSuffix:
 		return r.adopt(ctx, record, beat)
 	}
-	return r.stepAside(record)
+	return r.stepAside(ctx, record)
 }
 
 // stepAside turns to a guest's name if members that knew nothing of this holder have given its own to another.
-func (r *replacement) stepAside(record *mvccpb.KeyValue) error {
+func (r *replacement) stepAside(ctx context.Context, record *mvccpb.KeyValue) error {
 	other, _, err := r.dir.keys.decodeRecord(record)
 	if err != nil {
+		return err
+	}
+	// The other may be a predecessor on an old disk, which entering ends.
+	if present, _, err := r.dir.enter(ctx, r.dir.lease); err != nil || present.Incarnation != other.Epoch.Incarnation && r.Remaining() > 0 {
 		return err
 	}
 	guest := jury.GuestName(r.old.name, other.Epoch.Incarnation, r.key)

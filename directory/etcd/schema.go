@@ -23,7 +23,9 @@ import (
 //	probe             empty; rewritten by those who wait for a name, and by watchers while nobody renews
 //	silence           a duration; exists while the members' reaper hears from no node
 //	closed            as a heartbeat; exists while a directory that has forgotten waits for the jurors from before
-//	roll              a jury.Roll of those
+//	closed-all        the same, under the default prefix; a directory that begins meanwhile, under any prefix, is closed
+//	closed-doubt      a quiet.Doubt; exists while members that have resumed from their disks wait for the jurors
+//	roll              a jury.Roll of the jurors from before
 //	controls          the operators' cordons and shares, with a version of their own; outlasts eras
 //	drained/NAME      the epoch of the name's last holder that drained
 //	names/NAME        a storedRecord; the revision that created it, plus its lift, is the epoch's number
@@ -50,7 +52,8 @@ func (k keys) probe() string           { return string(k) + "probe" }
 func (k keys) silence() string         { return string(k) + "silence" }
 func (k keys) closed() string          { return quiet.ClosedKey(string(k)) }
 func (k keys) roll() string            { return string(k) + "roll" }
-func (k keys) name(name string) string { return string(k) + "names/" + name }
+func (k keys) name(name string) string { return quiet.RecordKey(string(k), name) }
+func (k keys) doubt() string           { return quiet.DoubtKey(string(k)) }
 
 // beats is the start of the heartbeat keys of all names with a prefix.
 func (k keys) beats(prefix string) string     { return string(k) + "beats/" + prefix }

@@ -66,7 +66,10 @@ func (d *Directory) Watch(ctx context.Context, prefix string, apply func([]direc
 		listing, err := d.read(readCtx, timeout, txn.GetAll(d.keys.name(prefix)))
 		w.latency = time.Since(began)
 		if err == nil {
-			err = w.vouchForLeases(ctx, txn.One(listing, 1).GetValue())
+			err = w.enter(ctx, txn.One(listing, 1).GetValue())
+		}
+		if errors.Is(err, errEraOver) {
+			continue
 		}
 		if err == nil {
 			err = w.replaceView(listing)
@@ -90,19 +93,22 @@ func (d *Directory) Watch(ctx context.Context, prefix string, apply func([]direc
 	}
 }
 
-// vouchForLeases keeps a wiped directory quiet until every holder that this watch knew has run out
-// of lease. Holders ask for that themselves, but one that is cut off cannot.
-func (w *watch) vouchForLeases(ctx context.Context, format []byte) error {
-	if w.format != nil && !bytes.Equal(format, w.format) {
-		longest := w.owedUntil - clock.Now()
-		for _, lease := range w.leases {
-			longest = max(longest, lease)
-		}
-		if _, _, err := w.dir.enter(ctx, longest); err != nil {
-			return err
-		}
+// enter tells an era that is new to the watch what it has seen, and returns errEraOver if that has ended the era.
+// It keeps a wiped directory quiet until every holder that the watch knew has run out of lease. Holders ask for
+// that themselves, but one that is cut off cannot.
+func (w *watch) enter(ctx context.Context, format []byte) error {
+	if bytes.Equal(format, w.format) {
+		return nil
 	}
-	return nil
+	longest := w.owedUntil - clock.Now()
+	for _, lease := range w.leases {
+		longest = max(longest, lease)
+	}
+	present, _, err := w.dir.enter(ctx, longest)
+	if err == nil && !bytes.Equal(present.format, format) {
+		return errEraOver
+	}
+	return err
 }
 
 // replaceView applies the difference between the view and a full listing.
@@ -261,6 +267,9 @@ func (w *watch) probe(ctx context.Context, member *endpoint, stream pb.Watch_Wat
 			target, since = reply.Header.Revision, time.Now()
 		case time.Since(since) > maxLag+2*latency:
 			return errors.New("the stream has stopped")
+		}
+		if known := w.dir.era.Load(); known != nil && bytes.Equal(known.format, format) {
+			known.reached.Store(reply.Header.Revision)
 		}
 		progress := &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}
 		if err := stream.Send(&pb.WatchRequest{RequestUnion: progress}); err != nil {

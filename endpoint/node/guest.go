@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -29,12 +30,25 @@ func (n *Node) claimOrVisit(ctx context.Context, name string, leaves func(presen
 	for guestName(err) != "" { // an earlier guest's name may be reserved in its turn
 		guest := guestName(err)
 		if err = n.tryClaim(ctx, guest, noName); err == nil {
-			n.config.Logger.Warn("serving as a guest, since the name's last holder may only be cut off; "+
-				"if it has stopped, `baton free-names` ends the wait", "name", name)
-			go n.awaitName(name, guest)
+			n.stayAsGuest(name, guest)
 		}
 	}
 	return err
+}
+
+// standIn trades a lease that is in doubt for a guest's name, and reports whether it has. The node keeps its work.
+func (n *Node) standIn(doubted directory.Lease, guest string) bool {
+	if n.tryClaim(n.ctx, guest, func(string) bool { return n.lease == doubted && !n.leaving }) != nil {
+		return false
+	}
+	n.stayAsGuest(jury.RealName(guest), guest)
+	return true
+}
+
+func (n *Node) stayAsGuest(name, guest string) {
+	n.config.Logger.Warn("serving as a guest, since the name may have a holder that is only cut off; "+
+		"if it has none, `baton free-names` ends the wait", "name", name)
+	go n.awaitName(name, guest)
 }
 
 // guestName returns the name that a claim's error offers, or "".

@@ -180,6 +180,10 @@ func (n *Node) release(lease directory.Lease) {
 // follow passes a lease's renewals to the table, for as long as it is the node's lease.
 func (n *Node) follow(lease directory.Lease) {
 	var jumps clock.JumpDetector
+	var standIn <-chan string
+	if extensible, ok := lease.(jury.Extensible); ok {
+		standIn = extensible.StandIn()
+	}
 	for current, since := true, clock.Now(); current; {
 		select {
 		case <-lease.Renewed():
@@ -190,6 +194,8 @@ func (n *Node) follow(lease directory.Lease) {
 				}
 				since = now
 			})
+		case guest := <-standIn:
+			current = !n.standIn(lease, guest)
 		case <-lease.Lost():
 			n.rejoin(lease)
 			return

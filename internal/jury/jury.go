@@ -15,9 +15,14 @@
 //  6. A process whose name is reserved, or that has no directory, serves under a guest's name meanwhile.
 //     If its lease has lapsed it starts anew for that, unless it is a stage that has not paused.
 //  7. If the directory has forgotten a holder whose lease runs, that holder claims its name again, and keeps its work.
-//     If members that all started empty have given the name away, it claims a guest's.
-//  8. A directory that knows that it has forgotten is closed to other claims, until every juror has reported
+//     If members that were told of a first start have given the name away, it claims a guest's.
+//  8. A directory that may have forgotten all is closed to other claims, until every juror has reported
 //     that its vouchers for the old incarnation have run out, and that it gives no more.
+//
+// The model has no old disks, so the tests of package etcd check this one:
+//
+//  9. A directory that has resumed from its disks is in doubt, until most jurors that it lists have seen nothing newer, or
+//     have exited. Meanwhile it is closed, and its renewals revive no lapsed lease. Whoever has seen more makes it forget all.
 //
 // journal/jury.md has the reasons, and the alternatives that lost.
 package jury

@@ -11,6 +11,8 @@ import (
 // Extensible is a [directory.Lease] that a jury can extend.
 type Extensible interface {
 	Account() *Tenure
+	// StandIn gets guests' names while the lease has lapsed, and a directory in doubt cannot say whether it has survived.
+	StandIn() <-chan string
 }
 
 // Tenure is a holder's own account of how long it has its name: rules 2 and 4. It is safe for concurrent use,

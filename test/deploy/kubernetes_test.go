@@ -10,6 +10,7 @@ import (
 	monitoring "github.com/prometheus-operator/prometheus-operator/pkg/apis/monitoring/v1"
 	apps "k8s.io/api/apps/v1"
 	autoscaling "k8s.io/api/autoscaling/v2"
+	batch "k8s.io/api/batch/v1"
 	core "k8s.io/api/core/v1"
 	policy "k8s.io/api/policy/v1"
 	"k8s.io/apimachinery/pkg/labels"
@@ -20,7 +21,7 @@ import (
 // decode reads a manifest into Kubernetes' own types, and refuses any field that they lack.
 func decode(text string) ([]runtime.Object, error) {
 	scheme := runtime.NewScheme()
-	groups := runtime.NewSchemeBuilder(core.AddToScheme, apps.AddToScheme, policy.AddToScheme, autoscaling.AddToScheme, monitoring.AddToScheme)
+	groups := runtime.NewSchemeBuilder(core.AddToScheme, apps.AddToScheme, batch.AddToScheme, policy.AddToScheme, autoscaling.AddToScheme, monitoring.AddToScheme)
 	check(groups.AddToScheme(scheme))
 	decoder := serializer.NewCodecFactory(scheme, serializer.EnableStrict).UniversalDeserializer()
 
@@ -140,5 +141,17 @@ func TestPodsMayStartSlowlyAskForTheirDiskAndStaySpreadInARollout(t *testing.T) 
 				t.Errorf("the spread of %s counts the pods that a rollout is about to remove", owner)
 			}
 		}
+	}
+}
+
+func TestOnlyAnInstallConfirmsAFirstStart(t *testing.T) {
+	var hooks []string
+	for _, object := range readManifests(t).objects {
+		if job, is := object.(*batch.Job); is && slices.Contains(job.Spec.Template.Spec.Containers[0].Args, "--first-start") {
+			hooks = append(hooks, job.Annotations["helm.sh/hook"])
+		}
+	}
+	if !slices.Equal(hooks, []string{"post-install"}) || strings.Contains(fullChart(), "new-cluster") {
+		t.Errorf("the word is given at %q, or stays in a pod", hooks)
 	}
 }

@@ -113,6 +113,9 @@ func (s *site) startAll() *site {
 		}
 		s.gateways = append(s.gateways, s.start(machine, "baton-gateway"))
 	}
+	confirm := exec.Command(program, "free-names", "--first-start")
+	confirm.Env = s.environment(1)
+	must(confirm.Output())
 	for _, targets := range s.scrapeTargets() {
 		for _, target := range targets {
 			s.awaitStatus(target, "/readyz", http.StatusOK)

@@ -218,6 +218,7 @@ for machine in 1 2 3; do
 	[[ -v ETCD ]] || unit "$machine" "baton-directory@$((machine - 1))"
 	for service in baton-stage@{0..3} baton-gateway; do unit "$machine" "$service"; done
 done
+[[ -v ETCD ]] || on front "$baton" free-names --first-start
 await serving 12
 on front "$baton" status
 launch haproxy front haproxy -f "$work/haproxy.cfg"

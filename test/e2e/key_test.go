@@ -67,7 +67,7 @@ func newKeyedFleet(t *testing.T, linkFlags ...string) *keyedFleet {
 		f.memberPorts = append(f.memberPorts, forClients, forPeers)
 	}
 	for i, name := range members {
-		f.members = append(f.members, newUnit("--metrics", "directory", "--name", name, "--data-dir", filepath.Join(dir, name),
+		f.members = append(f.members, newUnit("--metrics", "directory", "--new-cluster", "--name", name, "--data-dir", filepath.Join(dir, name),
 			"--listen", clients[i], "--peer-listen", strings.TrimPrefix(peers[i], name+"="), "--peers", strings.Join(peers, ",")))
 	}
 	directory := "--directory=" + strings.Join(clients, ",")

@@ -33,7 +33,7 @@ func newFleet(t *testing.T, keyFlags ...string) *fleet {
 		observer: observer{t, append([]string{"--directory", address}, keyFlags...)},
 		audit:    t.TempDir(),
 		member: background(t, append([]string{
-			"directory", "--data-dir", filepath.Join(t.TempDir(), "data"), "--listen", address, "--peer-listen", fmt.Sprint("127.0.0.1:", port+1),
+			"directory", "--new-cluster", "--data-dir", filepath.Join(t.TempDir(), "data"), "--listen", address, "--peer-listen", fmt.Sprint("127.0.0.1:", port+1),
 		}, keyFlags...)...),
 	}
 }

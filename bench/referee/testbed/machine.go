@@ -37,6 +37,7 @@ type Machine struct {
 	// Off is for whoever cuts its power.
 	Off atomic.Bool
 
+	used      atomic.Bool             // by a directory member
 	namespace atomic.Pointer[os.File] // the only thing but its processes that keeps the namespace alive
 }
 

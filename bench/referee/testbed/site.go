@@ -51,7 +51,11 @@ func (s *Site) StartNode(log, baton string, m *Machine, flags ...string) (*Proce
 	if m.Role == Directory {
 		place = []string{"--listen", m.Address() + ":2379", "--peer-listen", m.Address() + ":2380", "--data-dir", m.Disk()}
 	}
-	return s.Launch(log, m.enter(slices.Concat([]string{baton, m.Role.Command()}, place, flags)...)...)
+	var word []string // a variable, since earlier releases lack the flag
+	if m.Role == Directory && !m.used.Swap(true) {
+		word = []string{"env", "BATON_NEW_CLUSTER=true"}
+	}
+	return s.Launch(log, m.enter(slices.Concat(word, []string{baton, m.Role.Command()}, place, flags)...)...)
 }
 
 // A Process is one that [Site.Launch] started.

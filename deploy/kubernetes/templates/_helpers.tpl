@@ -65,13 +65,7 @@ spec:
 {{- end }}
 
 {{- define "baton.pod" -}}
-automountServiceAccountToken: false
-# Their variables would start with BATON_, as baton's own do.
-enableServiceLinks: false
-securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, seccompProfile: {type: RuntimeDefault}}
-{{- with .values.pod }}
-{{ toYaml . }}
-{{- end }}
+{{ include "baton.podSettings" .values }}
 containers:
   - name: baton
     image: {{ quote .image }}
@@ -90,11 +84,7 @@ containers:
     env:
       - {name: BATON_KEY, value: /etc/baton/key}
       {{- if .node }}
-      {{- $members := list }}
-      {{- range until (int .root.Values.directory.replicas) }}
-      {{- $members = append $members (printf "%[1]s-directory-%[2]d.%[1]s-directory:2379" $.root.Release.Name .) }}
-      {{- end }}
-      - {name: BATON_DIRECTORY, value: {{ join "," $members | quote }}}
+      - {name: BATON_DIRECTORY, value: {{ include "baton.members" .root | quote }}}
       - {name: BATON_LISTEN, value: "0.0.0.0:7000"}
       - {name: BATON_ADVERTISE, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
       - {name: BATON_HOST, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
@@ -117,7 +107,7 @@ containers:
     lifecycle: {preStop: {sleep: {seconds: 5}}}
     {{- end }}
     resources: {{ toJson .values.resources }}
-    securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
+    {{ include "baton.confinement" . }}
     volumeMounts:
       - {name: secrets, mountPath: /etc/baton, readOnly: true}
       {{- range $name, $path := .scratch }}
@@ -134,4 +124,28 @@ volumes:
   {{- range .values.volumes }}
   - {{ toJson . }}
   {{- end }}
+{{- end }}
+
+{{/* This one takes a section of the values. */}}
+{{- define "baton.podSettings" -}}
+automountServiceAccountToken: false
+# Their variables would start with BATON_, as baton's own do.
+enableServiceLinks: false
+securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, seccompProfile: {type: RuntimeDefault}}
+{{- with .pod }}
+{{ toYaml . }}
+{{- end }}
+{{- end }}
+
+{{- define "baton.confinement" -}}
+securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
+{{- end }}
+
+{{/* This one takes the chart's context. */}}
+{{- define "baton.members" }}
+{{- $members := list }}
+{{- range until (int .Values.directory.replicas) }}
+{{- $members = append $members (printf "%[1]s-directory-%[2]d.%[1]s-directory:2379" $.Release.Name .) }}
+{{- end }}
+{{- join "," $members }}
 {{- end }}

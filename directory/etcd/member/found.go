@@ -62,12 +62,13 @@ func (m *Member) found(others []standing) (*server, error) {
 	}
 	server, err := m.startServer(true, 0)
 	if err == nil {
-		server.forgetful.Store(slices.ContainsFunc(append(others, m.standing()), func(one standing) bool { return one.Served }))
+		served := slices.ContainsFunc(append(others, m.standing()), func(one standing) bool { return one.Served })
+		server.forgetful.Store(served || !m.cfg.NewCluster)
 	}
 	return server, err
 }
 
-// closeIfForgetful closes a new directory that follows another, whose holders may live on their juries.
+// closeIfForgetful closes a new directory that may follow another, whose holders may live on their juries.
 // The founder does that before it admits a member, or serves.
 func (s *server) closeIfForgetful(ctx context.Context) error {
 	if !s.forgetful.Load() {
@@ -75,7 +76,8 @@ func (s *server) closeIfForgetful(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
-	if _, err := s.commit(ctx, txn.If(txn.Missing(format.Key(etcd.DefaultPrefix))).Then(quiet.Close(etcd.DefaultPrefix))); err != nil {
+	unused := txn.If(txn.Missing(format.Key(etcd.DefaultPrefix)))
+	if _, err := s.commit(ctx, unused.Then(quiet.Close(etcd.DefaultPrefix), quiet.CloseAll(etcd.DefaultPrefix))); err != nil {
 		return err
 	}
 	s.forgetful.Store(false)

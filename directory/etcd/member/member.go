@@ -48,6 +48,9 @@ type Config struct {
 	// turn with the new list: one that the list leaves out loses its place when it stops.
 	// A member gets a new address only by the order [Move].
 	Peers map[string]string
+	// NewCluster is the operator's word that no stage or gateway of an earlier directory runs. Members that start
+	// empty cannot tell, so without it they give those only guests' names. Set it on all, for the first start only.
+	NewCluster bool
 	// TLS, if set, guards both ports and must ask for client certificates. All members must have
 	// the same certificate, or ones whose chains end in the same authority and share a DNS name.
 	// A member shows the first of its Certificates, and trusts the authorities of them all.

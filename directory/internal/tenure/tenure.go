@@ -46,16 +46,28 @@ type Tenure struct {
 	load    atomic.Pointer[func() int]
 	renewed chan struct{}
 	lost    chan struct{}
+	standIn chan string
 	end     sync.Once
 }
 
 // New returns the tenure of a claim that was sent at a given time.
 func New(lease time.Duration, sent clock.Time) *Tenure {
-	return &Tenure{account: jury.NewTenure(lease, sent), renewed: make(chan struct{}, 1), lost: make(chan struct{})}
+	return &Tenure{account: jury.NewTenure(lease, sent), renewed: make(chan struct{}, 1), lost: make(chan struct{}), standIn: make(chan string)}
 }
 
 // Account implements [jury.Extensible].
 func (t *Tenure) Account() *jury.Tenure { return t.account }
+
+// StandIn implements [jury.Extensible].
+func (t *Tenure) StandIn() <-chan string { return t.standIn }
+
+// OfferStandIn passes a guest's name to a holder that is waiting for one.
+func (t *Tenure) OfferStandIn(guest string) {
+	select {
+	case t.standIn <- guest:
+	default:
+	}
+}
 
 // Extend records a successful renewal that was sent at a given time.
 func (t *Tenure) Extend(sent clock.Time) {

@@ -18,7 +18,7 @@ import (
 // Key holds how long the directory under a prefix grants nothing.
 func Key(prefix string) string { return prefix + "quiet" }
 
-// Begin starts a quiet time of no length, and lifts the epochs, in every directory that has its format key
+// Begin starts a quiet time of no length, lifts the epochs and raises a [Doubt], in every directory that has its format key
 // among the keys of a revision. Each client that meets the quiet time raises it to its own lease.
 func Begin(keys []*mvccpb.KeyValue, revision int64) *pb.TxnRequest {
 	var changes []txn.Op
@@ -32,15 +32,25 @@ func Begin(keys []*mvccpb.KeyValue, revision int64) *pb.TxnRequest {
 		begin := txn.If(txn.Missing(Key(prefix))).Then(txn.Put(Key(prefix), []byte("0s")))
 		// Whoever else changes the format has done the same, or has begun a new incarnation.
 		unchanged := txn.If(txn.Equals(format.Key(prefix), kv.Value))
-		changes = append(changes, txn.Nest(unchanged.Then(txn.Put(format.Key(prefix), lifted), txn.Nest(begin))))
+		resume := append(raiseDoubt(prefix, keys), txn.Put(format.Key(prefix), lifted), txn.Nest(begin))
+		changes = append(changes, txn.Nest(unchanged.Then(resume...)))
 	}
 	return txn.If().Then(changes...)
 }
 
 // ClosedKey exists while the directory under a prefix grants no name that a jury may be extending.
+// The reaper deletes every key that starts so, once it has stood for the ride-out time.
 func ClosedKey(prefix string) string { return prefix + "closed" }
 
-// Close closes a directory that has forgotten its holders. The reaper opens it after the ride-out time, if nobody else has.
-func Close(prefix string) txn.Op {
-	return txn.Put(ClosedKey(prefix), fmt.Appendf(nil, "%d 0", int64(jury.RideOut)))
+// Close closes a directory that has forgotten its holders.
+func Close(prefix string) txn.Op { return putForRideOut(ClosedKey(prefix)) }
+
+// AllClosedKey exists while a directory under any prefix starts closed. It is under the prefix that the members reap.
+func AllClosedKey(reaped string) string { return ClosedKey(reaped) + "-all" }
+
+// CloseAll is for members that may have forgotten directories, under prefixes that they cannot know.
+func CloseAll(reaped string) txn.Op { return putForRideOut(AllClosedKey(reaped)) }
+
+func putForRideOut(key string) txn.Op {
+	return txn.Put(key, fmt.Appendf(nil, "%d 0", int64(jury.RideOut)))
 }

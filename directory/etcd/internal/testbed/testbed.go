@@ -45,6 +45,7 @@ type settings struct {
 	Peers                                     map[string]string
 	KeyFile                                   string
 	Descriptors                               uint64 // the process's limit, unless it is zero
+	NewCluster                                bool   // for the next start only
 }
 
 func runMember(text string) error {
@@ -64,7 +65,7 @@ func runMember(text string) error {
 	}
 	running, err := member.Start(context.Background(), member.Config{
 		Name: s.Name, DataDir: s.DataDir, ClientAddress: s.ClientAddress, PeerAddress: s.PeerAddress, Peers: s.Peers,
-		TLS: secure, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("member", s.Name),
+		NewCluster: s.NewCluster, TLS: secure, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("member", s.Name),
 	})
 	if err != nil {
 		return err
@@ -111,7 +112,7 @@ func New(size int, folder, keyFile string, log io.Writer) (Cluster, error) {
 		}
 		name := fmt.Sprint("directory/", i)
 		peers[name] = peer
-		cluster = append(cluster, &Member{settings: settings{name, filepath.Join(folder, name), client, peer, peers, keyFile, 0}, log: log})
+		cluster = append(cluster, &Member{settings: settings{name, filepath.Join(folder, name), client, peer, peers, keyFile, 0, true}, log: log})
 	}
 	return cluster, nil
 }
@@ -160,7 +161,7 @@ func (m *Member) start() error {
 	if err := process.Start(); err != nil {
 		return err
 	}
-	m.process = process
+	m.process, m.NewCluster = process, false
 	return nil
 }
 

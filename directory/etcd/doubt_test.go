@@ -1,0 +1,154 @@
+package etcd_test
+
+import (
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/internal/conformance"
+	"fernhollow.example/baton/internal/jury"
+)
+
+func TestEmptyMembersGrantNoNameThatMayBeHeld(t *testing.T) {
+	t.Parallel()
+	for _, prefix := range []string{etcd.DefaultPrefix, "other/"} {
+		t.Run(prefix, func(t *testing.T) {
+			t.Parallel()
+			b := newBed(t, 1)
+			path := b.proxy(b.members[0].ClientAddress)
+			old := b.juror(etcd.Config{Endpoints: []string{path.address}, Prefix: prefix}, "a", "")
+			b.awaitJuriesUnder(prefix, 1)
+			mend := path.cut()
+			b.restart(func() { b.wipe(b.members...) })
+			rival, newcomer := b.juror(etcd.Config{Prefix: prefix}, "a", ""), b.juror(etcd.Config{Prefix: prefix}, "b", "")
+			if rival.Name() == "a" || old.Stats().LeaseLeft == 0 {
+				t.Fatalf("the rival is %s, while the first holder has %v left", rival.Name(), old.Stats().LeaseLeft)
+			}
+			mend()
+			b.awaitName(newcomer, "b")
+			if old.Name() != "a" || old.machine.instances.Load() > 1 {
+				t.Error("the first holder has lost its name")
+			}
+		})
+	}
+}
+
+func TestAFirstStartCanBeConfirmedBeforeOrAfterNodesStart(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	b.restart(func() { b.wipe(b.members...) })
+	b.must(b.open(etcd.Config{Prefix: "before"}).ConfirmFirstStart(t.Context()))
+	late, early := b.juror(etcd.Config{Prefix: "before"}, "a", ""), b.juror(etcd.Config{}, "a", "")
+	if late.Name() != "a" || early.Name() == "a" {
+		t.Fatalf("the name is %s with the operator's word, and %s without", late.Name(), early.Name())
+	}
+	b.must(b.open(etcd.Config{}).ConfirmFirstStart(t.Context()))
+	b.awaitName(early, "a")
+}
+
+// restart kills the members, and starts them again after something has been done to their disks.
+func (b bed) restart(meanwhile func()) {
+	b.Helper()
+	b.members.Kill()
+	meanwhile()
+	b.must(b.members.Start())
+	b.await(b.members)
+}
+
+func TestASnapshotGrantsNoNameThatItHasForgotten(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	path := b.proxy(b.members[0].ClientAddress)
+	far := etcd.Config{Endpoints: []string{path.address}}
+	witness := b.juror(far, "witness", "")
+	b.awaitJuries(1)
+	var restore func()
+	b.restart(func() { restore = b.snapshotDisk(b.members[0]) })
+	holder := b.juror(far, "a", "")
+	b.awaitName(holder, "a")
+	b.awaitJuries(2)
+
+	b.expectCarried([]*juror{witness, holder}, func() {
+		mend := path.cut()
+		b.restart(restore)
+		rival := b.juror(etcd.Config{}, "a", "")
+		if rival.Name() == "a" {
+			t.Fatal("the name has two holders")
+		}
+		b.grantAndForget(b.members, "busy") // so that its revision has passed all that the others have seen
+		before := holder.Incarnation()
+		mend()
+		conformance.Eventually(t, "the holder has claimed again", func() bool { return holder.Incarnation() != before })
+	})
+	if holder.Name() != "a" {
+		t.Errorf("the holder is now %s", holder.Name())
+	}
+}
+
+func TestASnapshotRevivesNoLapsedLease(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	fleetPath, sleeperPath := b.proxy(b.members[0].ClientAddress), b.proxy(b.members[0].ClientAddress)
+	fleet := etcd.Config{Endpoints: []string{fleetPath.address}}
+	b.juror(fleet, "witness", "")
+	sleeper := b.node(etcd.Config{Endpoints: []string{sleeperPath.address}}, "a", nil)
+	wake := sleeperPath.cut()
+	var restore func()
+	b.restart(func() { restore = b.snapshotDisk(b.members[0]) })
+	successor := b.juror(fleet, "a", "")
+	b.awaitName(successor, "a")
+	b.awaitJuries(2)
+
+	mend := fleetPath.cut()
+	b.restart(restore)
+	wake()
+	conformance.Eventually(t, "the sleeper has a lease", func() bool { return sleeper.Stats().LeaseLeft > 0 })
+	if name := sleeper.Name(); name == "a" || jury.RealName(name) != "a" {
+		t.Fatalf("the sleeper is %s, while its successor has %v left", name, successor.Stats().LeaseLeft)
+	}
+	mend()
+	dir := b.open(etcd.Config{})
+	conformance.Eventually(t, "the successor is listed", func() bool {
+		record, err := dir.Lookup(t.Context(), "a")
+		return err == nil && record.Epoch == successor.Epoch()
+	})
+}
+
+func TestARestartOfEverythingNeedsNoCommand(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	folder := t.TempDir()
+	first := b.juror(etcd.Config{}, "a", folder)
+	b.awaitJuries(1)
+	b.restart(first.kill)
+	b.awaitName(b.juror(etcd.Config{}, "b", folder), "b")
+}
+
+func TestAWatchShowsNoHolderOfAnOldCopy(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	dir := b.open(etcd.Config{})
+	first := b.claim(dir, "a")
+	var restore func()
+	b.restart(func() { restore = b.copyDisk(b.members[0]) })
+	b.must(first.Release(t.Context()))
+	second := b.claim(dir, "a").Record()
+	changes := make(chan directory.Change, 16)
+	go b.open(etcd.Config{}).Watch(t.Context(), "", func(all []directory.Change) {
+		for _, change := range all {
+			changes <- change
+		}
+	})
+	<-changes
+	b.must(dir.Close())
+	b.restart(restore)
+	select {
+	case change := <-changes:
+		if change.Epoch != second.Epoch || !change.Forgotten {
+			t.Errorf("after epoch %v, the watch shows %+v", second.Epoch, change)
+		}
+	case <-time.After(conformance.Patience):
+		t.Error("the watch shows nothing")
+	}
+}
