@@ -42,6 +42,9 @@ func (c *usageCommand) Run(ctx context.Context, stdout io.Writer) error {
 	note(report.Unanswered, "Requests that gave no token, not counted")
 	note(report.Torn, "Torn lines, not counted")
 	note(report.Dropped, "Lines that gateways dropped while their disk failed, not counted")
+	for _, path := range report.Skipped {
+		fmt.Fprintf(table, "Not read, since it is hidden or its name lacks .jsonl: %s\n", printable(path))
+	}
 	return table.Flush()
 }
 

@@ -50,6 +50,9 @@ var (
 		strayBucket + `-` + writerPattern + `_` + minutePattern + `)(\.jsonl\.gz|\.ids)$`)
 )
 
+// IsFile reports whether a name is that of a history's file.
+func IsFile(name string) bool { return fileName.MatchString(name) }
+
 // record has one of its fields: a trace at its start or its end, or a move in between.
 type record struct {
 	Trace *baton.Trace `json:"trace,omitempty"`
@@ -102,12 +105,16 @@ func Read(dir, id string) (traces []baton.Trace, err error) {
 		traces, indexErr = readByRequestID(dir, files, requestIDs)
 		err = cmp.Or(indexErr, err)
 	}
+	explainMissingEnds(traces, err)
+	return traces, errors.Join(listErr, err)
+}
+
+func explainMissingEnds(traces []baton.Trace, err error) {
 	for i := range traces {
 		if err != nil && traces[i].Outcome == Interrupted {
 			traces[i].Error = err.Error()
 		}
 	}
-	return traces, errors.Join(listErr, err)
 }
 
 // EndIsUnreadable reports whether a trace's end may be in a part of the history that could not be read.

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 )
 
@@ -16,6 +18,8 @@ const (
 	filePrefix     = "usage-"
 	snapshotPrefix = filePrefix + "running-"
 	fileSuffix     = ".jsonl"
+	// An empty file named usage-dropped-LINES-ID.jsonl tells of lines that an exit lost. A full disk still has room for a name.
+	droppedPrefix = filePrefix + "dropped-"
 	// fileBytes is the size past which a new file is begun.
 	fileBytes = 64 << 20
 	// Another account of the gateway's group may collect the files.
@@ -28,6 +32,9 @@ type disk interface {
 	append(lines []byte) error
 	sync() error
 	replaceSnapshot(lines []byte) error
+	saveRescued() error
+	endFile() error
+	noteDropped(note *line) error
 }
 
 // folder is one gateway's files.
@@ -37,6 +44,10 @@ type folder struct {
 	file         *os.File // may be nil
 	hour         string
 	size, synced int64
+	// placed is the size that the file had when it was last seen under its name.
+	placed int64
+	// rescued has the lines that a collector may have missed, until they are in a file again.
+	rescued []byte
 }
 
 func newFolder(dir string) *folder {
@@ -45,42 +56,101 @@ func newFolder(dir string) *folder {
 
 func randomName() string { return rand.Text()[:12] }
 
+func (f *folder) newName() string { return filePrefix + f.hour + "-" + randomName() + fileSuffix }
+
 func (f *folder) append(lines []byte) error {
-	if hour := time.Now().UTC().Format("20060102T15Z"); hour != f.hour || f.size >= fileBytes || !f.fileIsIntact() {
+	if err := f.checkFile(); err != nil {
+		return err
+	}
+	if hour := time.Now().UTC().Format("20060102T15Z"); hour != f.hour || f.size >= fileBytes || f.file == nil {
 		if err := f.beginFile(hour); err != nil {
 			return err
 		}
+		defer func() { _ = f.saveRescued() }() // the next checkpoint tries again, and reports
 	}
 	if _, err := f.file.Write(lines); err != nil {
 		return f.rewind(err)
 	}
 	f.size += int64(len(lines))
-	return nil
+	return f.checkFile()
 }
 
-// fileIsIntact is false once whoever collects the files has moved, replaced or emptied this one.
-func (f *folder) fileIsIntact() bool {
+// checkFile lets go of the file once whoever collects the files has moved, removed or emptied it.
+func (f *folder) checkFile() error {
 	if f.file == nil {
-		return false
+		return nil
 	}
 	ours, _ := f.file.Stat()
 	named, _ := os.Stat(f.file.Name())
-	return os.SameFile(ours, named) && ours.Size() == f.size
+	if !os.SameFile(ours, named) || ours.Size() != f.size {
+		return f.rescue()
+	}
+	f.placed = f.size
+	return nil
+}
+
+// rescue closes a file that was collected, and keeps the lines that its collector may have missed. If the file was
+// removed, that is all of them: gzip, or a move to another disk, reads first and removes at any time after.
+func (f *folder) rescue() error {
+	defer f.closeFile()
+	var from int64
+	if info, err := f.file.Stat(); err == nil && info.Sys().(*syscall.Stat_t).Nlink > 0 && info.Size() >= f.size && f.file.Sync() == nil {
+		from = f.placed
+	}
+	lines := make([]byte, f.size-from)
+	if _, err := f.file.ReadAt(lines, from); err != nil {
+		return fmt.Errorf("%s was taken away, and cannot be read back: %w", f.file.Name(), err)
+	}
+	f.rescued = append(f.rescued, lines...)
+	return nil
+}
+
+// saveRescued gives the rescued lines a file that appears whole and never grows, so none is rescued twice.
+func (f *folder) saveRescued() error {
+	if len(f.rescued) == 0 {
+		return nil
+	}
+	err := f.publish(f.newName(), f.rescued)
+	if err == nil {
+		f.rescued = nil
+	}
+	return err
+}
+
+func (f *folder) closeFile() {
+	_ = f.file.Close() // it has nothing unsaved
+	f.file, f.size, f.synced, f.placed = nil, 0, 0, 0
+}
+
+// endFile renames the file. A collector that read it while it still grew can then no longer remove it.
+func (f *folder) endFile() error {
+	if err := f.sync(); err != nil || f.file == nil {
+		return err
+	}
+	if err := os.Rename(f.file.Name(), filepath.Join(f.dir, f.newName())); errors.Is(err, fs.ErrNotExist) {
+		return f.rescue()
+	}
+	f.closeFile() // not every file system can rename
+	return nil
 }
 
 func (f *folder) beginFile(hour string) (err error) {
-	if err := f.sync(); err != nil {
+	if err := f.endFile(); err != nil {
 		return err
 	}
-	_ = f.file.Close() // it may be nil, and has nothing unsaved
-	f.hour, f.size, f.synced = hour, 0, 0
-	f.file, err = f.create(filePrefix + hour + "-" + randomName() + fileSuffix)
+	if len(f.rescued) >= fileBytes { // each further file could add as much
+		if err := f.saveRescued(); err != nil {
+			return err
+		}
+	}
+	f.hour = hour
+	f.file, err = f.create(f.newName())
 	return err
 }
 
 func (f *folder) sync() error {
-	if f.synced == f.size {
-		return nil
+	if err := f.checkFile(); err != nil || f.synced == f.size {
+		return err
 	}
 	if err := f.file.Sync(); err != nil {
 		return f.rewind(err)
@@ -97,7 +167,7 @@ func (f *folder) rewind(cause error) error {
 	if info, err := f.file.Stat(); err == nil && info.Size() > f.synced {
 		_ = f.file.Truncate(f.synced) // or else the file is no longer intact
 	}
-	f.size = f.synced
+	f.size, f.placed = f.synced, min(f.placed, f.synced)
 	return cause
 }
 
@@ -112,24 +182,33 @@ func (f *folder) create(name string) (*os.File, error) {
 	if err := os.MkdirAll(f.dir, folderMode); err != nil {
 		return nil, err
 	}
-	return os.OpenFile(filepath.Join(f.dir, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_APPEND, fileMode)
+	return os.OpenFile(filepath.Join(f.dir, name), os.O_RDWR|os.O_CREATE|os.O_TRUNC|os.O_APPEND, fileMode)
 }
 
 func (f *folder) replaceSnapshot(snapshot []byte) error {
-	path := filepath.Join(f.dir, f.snapshot)
 	if len(snapshot) == 0 {
-		return ignoreAbsence(os.Remove(path))
+		return ignoreAbsence(os.Remove(filepath.Join(f.dir, f.snapshot)))
 	}
-	draft, err := f.create("." + f.snapshot)
+	return f.publish(f.snapshot, snapshot)
+}
+
+// publish writes a file that nobody sees until it is whole and durable.
+func (f *folder) publish(name string, content []byte) error {
+	draft, err := f.create("." + name)
 	if err != nil {
 		return err
 	}
-	_, err = draft.Write(snapshot)
+	defer os.Remove(draft.Name())
+	_, err = draft.Write(content)
 	if err = errors.Join(err, draft.Sync(), draft.Close()); err != nil {
-		return errors.Join(err, os.Remove(draft.Name()))
+		return err
 	}
 	defer f.syncNames()
-	return os.Rename(draft.Name(), path)
+	return os.Rename(draft.Name(), filepath.Join(f.dir, name))
+}
+
+func (f *folder) noteDropped(note *line) error {
+	return f.publish(fmt.Sprint(droppedPrefix, note.Lines, "-", note.ID, fileSuffix), nil)
 }
 
 // try finds out whether files can be made.

@@ -24,6 +24,8 @@ const (
 	maxQueuedBytes = 64 << 20
 	// diskPatience is how long a gateway's start and end wait for the disk, and how far that may fall behind before it is logged.
 	diskPatience = 5 * time.Second
+	// retryInterval is how often an exit tries a disk that fails.
+	retryInterval = 100 * time.Millisecond
 )
 
 var errSlowDisk = errors.New("the disk does not answer")
@@ -108,10 +110,35 @@ func (l *Log) write() {
 			l.checkpoint()
 			wake = l.wake
 		case <-l.closing:
-			l.checkpoint()
+			l.finish()
 			return
 		}
 	}
+}
+
+// finish tries until all is saved, or until the exit can wait no longer. It then leaves word of what is lost.
+func (l *Log) finish() {
+	lastTry := time.Now().Add(diskPatience - retryInterval)
+	for l.lastCheckpoint(); l.fault != nil && time.Now().Before(lastTry); l.lastCheckpoint() {
+		time.Sleep(min(retryInterval, time.Until(lastTry)))
+	}
+	l.mu.Lock()
+	lost := uint32(bytes.Count(l.queue, []byte("\n"))) + l.unnoted
+	l.mu.Unlock()
+	if l.fault != nil && lost > 0 {
+		_ = l.disk.noteDropped(noteOfDropped(lost)) // Close logs the loss too
+	}
+}
+
+func (l *Log) lastCheckpoint() {
+	if l.checkpoint(); l.fault != nil {
+		return
+	}
+	err := errors.Join(l.disk.endFile(), l.disk.saveRescued())
+	l.appended = 0
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.fault = err
 }
 
 // flush appends the queue to a file.
@@ -145,7 +172,7 @@ func (l *Log) save(snapshot []byte) error {
 		l.queue, l.unnoted = noteOfDropped(l.unnoted).appendTo(l.queue), 0
 	}
 	l.mu.Unlock()
-	return errors.Join(l.flush(), l.disk.replaceSnapshot(snapshot))
+	return errors.Join(l.flush(), l.disk.replaceSnapshot(snapshot), l.disk.saveRescued())
 }
 
 // noteOfDropped has an id like a request's, so that it too counts once however often it is read.

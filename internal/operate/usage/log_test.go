@@ -82,6 +82,51 @@ func TestFilesMayBeCollectedWhileTheyAreWritten(t *testing.T) {
 	})
 }
 
+func TestLinesOutliveACollectorThatReadsAndLaterRemoves(t *testing.T) {
+	for name, meanwhile := range map[string]func(*Log){
+		"nothing":     func(*Log) {},
+		"checkpoints": func(*Log) { time.Sleep(time.Minute) },
+		"a new hour":  func(l *Log) { time.Sleep(time.Hour); begin(l, 1, "a")(openai.Completed) },
+		"the exit":    (*Log).Close,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			dir := t.TempDir()
+			l := start(newFolder(dir), quiet)
+			begin(l, 1, "a")(openai.Completed)
+			synctest.Wait()
+			files, _ := filepath.Glob(dir + "/*")
+			read, err := os.ReadFile(files[0])
+			must(t, err)
+			begin(l, 2, "a")(openai.Completed)
+			meanwhile(l)
+			synctest.Wait()
+			must(t, ignoreAbsence(os.Remove(files[0])))
+			time.Sleep(2 * checkpointInterval)
+			if got := sumOf(t, dir, folderWith(t, "collected.jsonl", string(read))); got.Rows[0].Requests != 2 {
+				t.Errorf("with %s in between: %+v", name, got)
+			}
+			if name != "the exit" {
+				l.Close()
+			}
+		})
+	}
+}
+
+func TestAnExitWaitsForAFullDiskAndTellsOfWhatItLoses(t *testing.T) {
+	for fullFor, wantDropped := range map[time.Duration]uint64{4 * time.Second: 0, 6 * time.Second: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := &failing{folder: newFolder(t.TempDir()), trouble: "full"}
+			l := start(disk, quiet)
+			begin(l, 1, "a")(openai.Completed)
+			defer time.AfterFunc(fullFor, func() { disk.mended.Store(true) }).Stop()
+			l.Close()
+			if got := sumOf(t, disk.dir); got.Dropped != wantDropped || len(got.Rows) != 1-int(wantDropped) {
+				t.Errorf("full for %v: %+v", fullFor, got)
+			}
+		})
+	}
+}
+
 // failing is a folder with one kind of trouble, until it is mended.
 type failing struct {
 	*folder

@@ -13,15 +13,19 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"fernhollow.example/baton/internal/operate/history"
 )
 
 const (
 	lineStart = `{"v":`
+	gzipStart = "\x1f\x8b"
 	// padding may surround a line. A power cut leaves zero bytes, and joined files their byte order marks.
 	padding = " \t\r\x00\x1a\ufeff"
 	// maxLineBytes has room for the zeroes that may stand for all of one write.
@@ -31,6 +35,7 @@ const (
 // finder lists the files of usage in folders, at any depth and through links.
 type finder struct {
 	files   []string
+	skipped []string // for their names
 	visited map[string]bool
 }
 
@@ -52,18 +57,24 @@ func (f *finder) add(path string) error {
 	entries, err := os.ReadDir(path)
 	for _, entry := range entries {
 		switch inside := filepath.Join(path, entry.Name()); {
-		case strings.HasPrefix(entry.Name(), "."), entry.Name() == "lost+found":
+		case strings.HasPrefix(entry.Name(), "."+filePrefix), entry.Name() == "lost+found", history.IsFile(entry.Name()):
+		case strings.HasPrefix(entry.Name(), "."):
+			f.skipped = append(f.skipped, inside)
 		case isFolder(inside):
 			err = errors.Join(err, f.add(inside))
 		case usageFile.MatchString(entry.Name()):
 			f.files = append(f.files, inside)
+		default:
+			f.skipped = append(f.skipped, inside)
 		}
 	}
 	return err
 }
 
 // usageFile allows for the names that copying and packing give.
-var usageFile = regexp.MustCompile(`(?i)\.jsonl$|` + filePrefix + `.*\.jsonl`)
+var usageFile = regexp.MustCompile(`(?i)\.jsonl`)
+
+var droppedFile = regexp.MustCompile(droppedPrefix + `(\d{1,9})-([0-9a-f]{24})`)
 
 func isFolder(path string) bool {
 	info, err := os.Stat(path)
@@ -80,11 +91,10 @@ func readFile(ctx context.Context, path string, take func(requestID, *line)) (to
 		return 0, err
 	}
 	defer file.Close()
-	var content io.Reader = file
-	if strings.HasSuffix(path, ".gz") {
-		if content, err = gzip.NewReader(file); err != nil {
-			return 0, fmt.Errorf("%s: %w", path, err)
-		}
+	readName(filepath.Base(path), take)
+	content, err := unpack(file)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", path, err)
 	}
 	lines := bufio.NewScanner(transform.NewReader(content, unicode.BOMOverride(transform.Nop)))
 	lines.Buffer(nil, maxLineBytes)
@@ -99,6 +109,24 @@ func readFile(ctx context.Context, path string, take func(requestID, *line)) (to
 		return torn, fmt.Errorf("%s: %w", path, err)
 	}
 	return torn, ctx.Err()
+}
+
+// readName passes on the note of dropped lines that a file's name may be.
+func readName(name string, take func(requestID, *line)) {
+	if parts := droppedFile.FindStringSubmatch(name); parts != nil {
+		lines, _ := strconv.ParseUint(parts[1], 10, 32) // the pattern has checked both
+		id, _ := hex.DecodeString(parts[2])
+		take(requestID(id), &line{Outcome: dropped, Lines: uint32(lines)})
+	}
+}
+
+// unpack also goes by a file's first bytes, since copying may change the end of its name.
+func unpack(file *os.File) (io.Reader, error) {
+	content := bufio.NewReader(file)
+	if start, _ := content.Peek(len(gzipStart)); string(start) == gzipStart || strings.HasSuffix(file.Name(), ".gz") {
+		return gzip.NewReader(content)
+	}
+	return content, nil
 }
 
 // readLine allows for several records in a line, as when a file has been joined to one with a torn end.

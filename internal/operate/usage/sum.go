@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 	"unique"
 
@@ -41,6 +40,8 @@ type Report struct {
 	// Torn counts the lines that were cut short, and Dropped those that gateways had no room for.
 	Torn    uint64 `json:"torn_lines"`
 	Dropped uint64 `json:"dropped_lines"`
+	// Skipped has what the folders hold under other names than those of usage files.
+	Skipped []string `json:"skipped_files,omitempty"`
 }
 
 type requestID [12]byte
@@ -142,32 +143,62 @@ func (l *ledger) empty() bool {
 
 // Sum reads files and folders. It fails for a line that is neither a record nor the start of one.
 func Sum(ctx context.Context, paths []string) (Report, error) {
-	found := finder{visited: map[string]bool{}}
-	for _, path := range paths {
-		if err := found.add(path); err != nil {
+	var all ledger
+	readings := map[string]*reading{}
+	// A file may be renamed or packed between the listing and the reading, so the sum ends with a listing that has nothing new.
+	for {
+		found := finder{visited: map[string]bool{}}
+		for _, path := range paths {
+			if err := found.add(path); err != nil {
+				return Report{}, err
+			}
+		}
+		known := len(readings)
+		if err := all.readNew(ctx, found.files, readings); err != nil {
 			return Report{}, err
 		}
+		if len(readings) > known {
+			continue
+		}
+		if all.empty() {
+			return Report{}, fmt.Errorf("found no usage record in %s", strings.Join(paths, ", "))
+		}
+		report := all.sum()
+		report.Skipped = found.skipped
+		for _, r := range readings {
+			report.Torn += uint64(r.torn)
+		}
+		return report, nil
 	}
-	var all ledger
-	var torn atomic.Uint64
-	reading, ctx := errgroup.WithContext(ctx)
-	reading.SetLimit(runtime.GOMAXPROCS(0))
-	for _, path := range found.files {
-		reading.Go(func() error {
-			count, err := readFile(ctx, path, all.add)
-			torn.Add(uint64(count))
-			return err
+}
+
+// reading is how the reading of one file ended.
+type reading struct {
+	torn int
+	err  error
+}
+
+// readNew reads the files that have no reading yet. One that was missing is an error only if it is listed again.
+func (l *ledger) readNew(ctx context.Context, files []string, readings map[string]*reading) error {
+	for _, path := range files {
+		if r := readings[path]; r != nil && r.err != nil {
+			return r.err
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, path := range files {
+		if readings[path] != nil {
+			continue
+		}
+		r := &reading{}
+		readings[path] = r
+		group.Go(func() error {
+			r.torn, r.err = readFile(ctx, path, l.add)
+			return ignoreAbsence(r.err)
 		})
 	}
-	if err := reading.Wait(); err != nil {
-		return Report{}, err
-	}
-	if all.empty() {
-		return Report{}, fmt.Errorf("found no usage record in %s", strings.Join(paths, ", "))
-	}
-	report := all.sum()
-	report.Torn = torn.Load()
-	return report, nil
+	return group.Wait()
 }
 
 func (l *ledger) sum() Report {

@@ -67,11 +67,16 @@ func TestTheSampleHasOneSumHoweverItWasCopied(t *testing.T) {
 		"newer.jsonl":      strings.ReplaceAll(text, "}\n", `,"region":"eu"}`+"\n"),
 		"usage-1.jsonl.1":  text + strings.Repeat("\x00", 1<<17),
 		"usage-1.jsonl.gz": packed.String(),
+		"january.jsonl.gz": packed.String(),
+		"JANUARY.JSONL.GZ": packed.String(),
+		"may.jsonl.gz.1":   packed.String(),
 	} {
 		root := folderWith(t, "notes.txt", "not for the sum")
 		must(t, os.Symlink(folderWith(t, name, content), filepath.Join(root, "link")))
 		must(t, os.Symlink(root, filepath.Join(root, "loop")))
-		if got := sumOf(t, root); !reflect.DeepEqual(got, sampleSum) {
+		want := sampleSum
+		want.Skipped = []string{filepath.Join(root, "notes.txt")}
+		if got := sumOf(t, root); !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: %+v", name, got)
 		}
 	}
