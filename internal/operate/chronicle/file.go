@@ -27,27 +27,36 @@ const (
 
 // ownFile matches exactly the names of excerpts, their drafts and pulses. The folder may hold other
 // people's data, so nothing else is ever removed.
-var ownFile = regexp.MustCompile(`^` + filePrefix + `[0-9a-f]{1,16}-(gateway-\d+\.json(\.new)?|\d{19}-\d+\` + pulseSuffix + `)$`)
+var ownFile = regexp.MustCompile(`^` + filePrefix + `[0-9a-f]{1,16}-(gateway-\d+(-guest-[0-9a-f]+)?\.json(\.new)?|\d{19}-\d+\` + pulseSuffix + `)$`)
 
 // Keep merges in the files that the cluster's gateways left in a folder, and then keeps this
-// gateway's file up to date until ctx ends. It must come after the first Apply. A bad disk costs
+// gateway's file up to date until ctx ends, when it saves what is left. It must come after the first Apply. A bad disk costs
 // only the files.
 func (c *Chronicle) Keep(ctx context.Context, dir, gateway string, logger *slog.Logger) {
 	if err := c.load(dir, time.Now()); err != nil {
 		logger.Warn("the live page has lost some of its past", "dir", dir, "error", err)
 	}
 	warning := rate.Sometimes{Interval: touchInterval}
-	for touches := time.Tick(touchInterval); ; time.Sleep(saveRest) {
+	var retry <-chan time.Time
+	for touches := time.Tick(touchInterval); ; {
 		select {
 		case <-c.changed:
 		case <-touches:
+		case <-retry:
 		case <-ctx.Done():
 		}
-		if ctx.Err() != nil {
+		last := ctx.Err() != nil
+		retry = nil
+		if err := c.save(dir, gateway); err != nil {
+			retry = time.After(saveRest)
+			warning.Do(func() { logger.Warn("the live page cannot save its past", "dir", dir, "error", err) })
+		}
+		if last {
 			return
 		}
-		if err := c.save(dir, gateway); err != nil {
-			warning.Do(func() { logger.Warn("the live page cannot save its past", "dir", dir, "error", err) })
+		select {
+		case <-time.After(saveRest):
+		case <-ctx.Done():
 		}
 	}
 }

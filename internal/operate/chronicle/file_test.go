@@ -1,9 +1,12 @@
 package chronicle
 
 import (
+	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -25,4 +28,34 @@ func TestOnlyTheChroniclesOwnFilesExpire(t *testing.T) {
 			t.Errorf("%s is kept: %v, want %v", name, err == nil, want)
 		}
 	}
+}
+
+func TestIncidentsOutliveAGuestsNameABadDiskAndTheExit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, dir := New(), filepath.Join(t.TempDir(), "late")
+		ctx, leave := context.WithCancel(t.Context())
+		go c.Keep(ctx, dir, "gateway/0/guest-03fa9c", slog.New(slog.DiscardHandler))
+		happen := func() {
+			now := time.Now()
+			c.Merge(Excerpt{Events: []Event{{Gateway: "gateway/1", Kind: GatewayLost, Began: now.UnixMilli(), Ended: now.UnixMilli()}}}, now)
+			synctest.Wait()
+		}
+		wantSaved := func(want int) {
+			t.Helper()
+			synctest.Wait()
+			next := New()
+			if err := next.load(dir, time.Now()); err != nil || len(next.allEvents()) != want {
+				t.Errorf("the next gateway finds %d events, want %d; error: %v", len(next.allEvents()), want, err)
+			}
+		}
+		happen()
+		if err := os.Mkdir(dir, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(saveRest)
+		wantSaved(1)
+		happen()
+		leave()
+		wantSaved(2)
+	})
 }

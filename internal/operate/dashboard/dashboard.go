@@ -66,8 +66,8 @@ type Dashboard struct {
 	view      view
 	started   atomic.Bool
 
-	stopPulse    context.CancelFunc
-	pulseStopped chan struct{}
+	stopFiles    context.CancelFunc
+	filesStopped chan struct{}
 
 	stateMu sync.Mutex
 	state   []byte
@@ -77,7 +77,7 @@ type Dashboard struct {
 // New returns a dashboard whose hooks can be given to a gateway that has yet to start.
 func New() *Dashboard {
 	c := chronicle.New()
-	return &Dashboard{chronicle: c, recorder: chronicle.NewRecorder(c), view: view{listings: map[string]*listing{}}, pulseStopped: make(chan struct{})}
+	return &Dashboard{chronicle: c, recorder: chronicle.NewRecorder(c), view: view{listings: map[string]*listing{}}, filesStopped: make(chan struct{})}
 }
 
 // AddMove is a gateway's OnMove hook.
@@ -96,14 +96,13 @@ func (d *Dashboard) Start(ctx context.Context, config Config) http.Handler {
 	go d.watchForPauses(ctx)
 	go d.watchStages(ctx)
 
-	var pulsing context.Context
-	pulsing, d.stopPulse = context.WithCancel(ctx)
+	var keeping context.Context
+	keeping, d.stopFiles = context.WithCancel(ctx)
 	var viewed sync.Once
 	go config.Node.Directory.Watch(ctx, "", func(changes []directory.Change) {
 		d.apply(changes)
 		viewed.Do(func() {
-			go d.keepChronicle(ctx, config.Gateway.Name())
-			go d.keepPulse(pulsing)
+			go d.keepFiles(keeping)
 			go d.keepInTouch(ctx)
 			go d.watchMembers(ctx)
 		})
@@ -129,17 +128,20 @@ func (d *Dashboard) keepChronicle(ctx context.Context, gateway string) {
 	d.chronicle.Keep(ctx, d.config.Dir, gateway, logger)
 }
 
-func (d *Dashboard) keepPulse(ctx context.Context) {
-	defer close(d.pulseStopped)
+func (d *Dashboard) keepFiles(ctx context.Context) {
+	defer close(d.filesStopped)
 	gateway := d.config.Gateway
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	saving.Go(func() { d.keepChronicle(ctx, gateway.Name()) })
 	d.chronicle.Pulse(ctx, d.config.Dir, func() (string, int) { return gateway.Name(), gateway.Pulse().Live })
 }
 
 // Leave says that the gateway has stopped in good order. Otherwise the next one in its folder records a crash.
 func (d *Dashboard) Leave() {
-	d.stopPulse()
+	d.stopFiles()
 	select {
-	case <-d.pulseStopped:
+	case <-d.filesStopped:
 	case <-time.After(diskPatience):
 	}
 }

@@ -42,6 +42,8 @@ const (
 	// diskPatience is how long a lookup, or the gateway's exit, waits for a disk that may have hung.
 	diskPatience = 3 * time.Second
 	maxLookups   = 4
+	// batchSize is how many records are packed at once, and so how much work each try at a full disk wastes.
+	batchSize = 1 << 10
 	// maxClockLead is how far ahead of this gateway's clock another's is expected to be.
 	maxClockLead = time.Hour
 	// blockBytes is the least that a file takes on a disk.
@@ -62,7 +64,9 @@ type Store struct {
 	diskBytes        atomic.Int64
 
 	queueMu sync.Mutex // never held across I/O
-	queue   []record
+	queue   []record   // each stays until it is in a file
+	// droppedAt is when a record last found the queue full.
+	droppedAt time.Time
 
 	diskMu     sync.Mutex
 	writer     string
@@ -93,7 +97,7 @@ func makeFolder(dir string) error {
 	go func() { made <- os.MkdirAll(dir, 0o700) }()
 	select {
 	case err := <-made:
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		if !isFull(err) {
 			return err
 		}
 	case <-time.After(diskPatience):
@@ -116,6 +120,7 @@ func (s *Store) add(r record) {
 		s.queue = append(s.queue, r)
 	} else {
 		s.dropped.Add(1)
+		s.droppedAt = time.Now()
 	}
 }
 
@@ -133,8 +138,7 @@ func (s *Store) Search(id string) ([]baton.Trace, error) {
 		case turn <- struct{}{}:
 			go func() {
 				defer func() { <-s.lookups }()
-				s.flush(time.Now())
-				traces, err := Read(s.dir, id)
+				traces, err := s.search(id)
 				found <- result{traces, err}
 			}()
 		case r := <-found:
@@ -145,6 +149,31 @@ func (s *Store) Search(id string) ([]baton.Trace, error) {
 			return nil, errSlowDisk
 		}
 	}
+}
+
+func (s *Store) search(id string) ([]baton.Trace, error) {
+	s.flush(time.Now())
+	waiting, gap := s.searchQueue(id) // first, since records go from there to the files
+	traces, err := Read(s.dir, id)
+	traces = Merge(traces, waiting)
+	explainMissingEnds(traces, gap)
+	return traces, errors.Join(err, gap)
+}
+
+// searchQueue returns the traces that wait for the disk, and an error if some that should still be kept were dropped.
+func (s *Store) searchQueue(id string) (traces []baton.Trace, gap error) {
+	s.queueMu.Lock()
+	defer s.queueMu.Unlock()
+	for _, r := range s.queue {
+		if r.Trace != nil && (r.Trace.ID == id || strings.EqualFold(r.Trace.RequestID, id)) {
+			trace := *r.Trace
+			traces = record{Trace: &trace}.applyTo(traces)
+		}
+	}
+	if time.Since(s.droppedAt) < Retention {
+		gap = fmt.Errorf("%d records were dropped while the disk failed, the last at %s", s.dropped.Load(), s.droppedAt.UTC().Format(time.RFC3339))
+	}
+	return traces, gap
 }
 
 // Lookup is Search for a caller that already knows its answer to be partial.
@@ -183,13 +212,17 @@ func (s *Store) Stats() Stats {
 
 func (s *Store) run(ctx context.Context) {
 	defer close(s.stopped)
-	for ticks, last := time.Tick(flushInterval), false; !last; {
+	ticks := time.Tick(flushInterval)
+	for last := false; !last; {
 		select {
 		case <-ticks:
 		case <-ctx.Done():
 			last = true
 		}
 		s.flush(time.Now())
+	}
+	for closed := time.Now(); s.Stats().Queued > 0 && time.Since(closed) < diskPatience; {
+		s.flush(<-ticks)
 	}
 }
 
@@ -204,11 +237,28 @@ func (s *Store) flush(now time.Time) {
 	defer s.diskMu.Unlock()
 	s.queueMu.Lock()
 	queue := s.queue
-	s.queue = nil
+	s.queueMu.Unlock()
+	var tried int
+	var failed []record
+	for batch := range slices.Chunk(queue, batchSize) {
+		tried += len(batch)
+		if failed = s.writeBatch(batch, now); len(failed) > 0 {
+			break
+		}
+	}
+	s.queueMu.Lock()
+	s.queue = slices.Concat(failed, s.queue[tried:])
 	s.queueMu.Unlock()
 
+	if now.Sub(s.prunedAt) >= pruneInterval || s.written > s.maxBytes/16 {
+		s.prunedAt, s.written = now, 0
+		s.warn("cannot remove old request history", s.prune(now))
+	}
+}
+
+func (s *Store) writeBatch(batch []record, now time.Time) (failed []record) {
 	byMinute := map[time.Time][]record{} // strays go under the zero time
-	for _, r := range queue {
+	for _, r := range batch {
 		minute := acceptedAt(r.id()).Truncate(time.Minute)
 		if age := now.Sub(minute); age > Retention || age < -maxClockLead {
 			minute = time.Time{}
@@ -217,15 +267,11 @@ func (s *Store) flush(now time.Time) {
 	}
 	for minute, records := range byMinute {
 		if err := s.write(s.path(minute, now), records); err != nil {
-			s.dropped.Add(uint64(len(records)))
-			s.writer = newWriterName() // the file may now end in a torn write
-			s.warn("cannot write the request history", err)
+			failed = append(failed, records...)
+			s.warn("cannot write the request history; it waits in memory", err)
 		}
 	}
-	if now.Sub(s.prunedAt) >= pruneInterval || s.written > s.maxBytes/16 {
-		s.prunedAt, s.written = now, 0
-		s.warn("cannot remove old request history", s.prune(now))
-	}
+	return failed
 }
 
 func (s *Store) path(minute, now time.Time) string {
@@ -244,21 +290,52 @@ func (s *Store) write(path string, records []record) error {
 		_ = lines.Encode(r) // plain fields, into memory
 	}
 	_ = s.compressor.Close()
-	s.written += int64(member.Len())
 
 	if err := os.MkdirAll(s.dir, 0o700); err != nil { // an operator may have cleared it away
 		return err
 	}
-	if index := indexOf(records); len(index) > 0 {
-		s.written += int64(len(index))
-		if err := appendTo(strings.TrimSuffix(path, suffix)+indexSuffix, index); err != nil {
-			return err
-		}
+	index, indexPath := indexOf(records), strings.TrimSuffix(path, suffix)+indexSuffix
+	indexSize, size := sizeOf(indexPath), sizeOf(path)
+	err := appendTo(indexPath, index)
+	if err == nil {
+		err = appendTo(path, member.Bytes())
 	}
-	return appendTo(path, member.Bytes())
+	if err == nil {
+		s.written += int64(len(index) + member.Len())
+	} else if errors.Join(cutBack(indexPath, indexSize), cutBack(path, size)) != nil || !isFull(err) {
+		s.writer = newWriterName() // the files may end in a torn write, or be at fault themselves
+	}
+	return err
+}
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+func sizeOf(path string) int64 {
+	info, err := os.Stat(path)
+	switch {
+	case err == nil:
+		return info.Size()
+	case errors.Is(err, fs.ErrNotExist):
+		return 0
+	}
+	return -1 // no file can be cut back to that
+}
+
+// cutBack undoes a write that failed, so that trying again leaves neither torn ends nor empty files.
+func cutBack(path string, size int64) error {
+	if size != 0 {
+		return os.Truncate(path, size)
+	}
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func appendTo(path string, data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"fernhollow.example/baton"
@@ -176,18 +177,33 @@ func TestAHungDiskBlocksNoHook(t *testing.T) {
 	}
 }
 
-func TestWritingGoesOnAfterAFailure(t *testing.T) {
-	dir := filepath.Join(t.TempDir(), "history")
-	s, lost, kept := open(t, dir, 1<<20), ended(started(time.Now())), ended(started(time.Now()))
-	must(t, os.Remove(dir))
-	must(t, os.WriteFile(dir, nil, 0o600))
-	s.AddTrace(lost)
-	s.flush(time.Now())
-	must(t, os.Remove(dir))
-	s.AddTrace(kept)
-	wantOutcomes(t, s.Lookup(kept.ID), "completed")
-	if dropped := s.Stats().Dropped; dropped != 1 {
-		t.Errorf("%d records count as dropped, want 1", dropped)
+func TestRecordsWaitOutAFailingDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := filepath.Join(t.TempDir(), "history")
+		s, trace := open(t, dir, 1<<20), ended(started(time.Now()))
+		must(t, os.Remove(dir))
+		must(t, os.WriteFile(dir, nil, 0o600))
+		s.AddTrace(trace)
+		time.Sleep(time.Second)
+		wantOutcomes(t, s.Lookup(trace.ID), "completed")
+		time.AfterFunc(diskPatience/2, func() { _ = os.Remove(dir) })
+		s.Close()
+		traces, err := Read(dir, trace.ID)
+		must(t, err)
+		wantOutcomes(t, traces, "completed")
+		if stats := s.Stats(); stats.Dropped+uint64(stats.Queued) > 0 {
+			t.Errorf("stats are %+v", stats)
+		}
+	})
+}
+
+func TestASearchTellsOfDroppedRecords(t *testing.T) {
+	var s Store
+	for range maxQueued + 1 {
+		s.AddMove(baton.Move{})
+	}
+	if _, gap := s.searchQueue("17"); gap == nil || !strings.Contains(gap.Error(), "1 records were dropped") {
+		t.Errorf("got %v", gap)
 	}
 }
 
