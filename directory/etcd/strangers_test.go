@@ -11,6 +11,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/etcd/internal/dial"
 	"fernhollow.example/baton/directory/etcd/internal/testbed"
 	"fernhollow.example/baton/key"
 )
@@ -26,9 +27,16 @@ func (r *helloRecorder) Read([]byte) (int, error)       { return 0, io.EOF }
 
 func TestStrangersTakeNoDescriptorThatAMemberNeeds(t *testing.T) {
 	t.Parallel()
-	recorder := &helloRecorder{}
-	_ = tls.Client(recorder, &tls.Config{InsecureSkipVerify: true}).HandshakeContext(t.Context()) // nobody answers
-	for name, opening := range map[string][]byte{"silent": nil, "with a hello": recorder.hello.Bytes()} {
+	hello := func(config *tls.Config) []byte {
+		recorder := &helloRecorder{}
+		_ = tls.Client(recorder, config).HandshakeContext(t.Context()) // nobody answers
+		return recorder.hello.Bytes()
+	}
+	clusterKey := key.Generate()
+	for name, opening := range map[string][]byte{
+		"silent": nil, "with a hello": hello(&tls.Config{InsecureSkipVerify: true}),
+		"with a node's hello": hello(dial.WithPass(clusterKey.TLS(), dial.GRPC)),
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const descriptors = 256
@@ -36,7 +44,7 @@ func TestStrangersTakeNoDescriptorThatAMemberNeeds(t *testing.T) {
 			members, err := testbed.New(1, t.TempDir(), keyFile, t.Output())
 			b := bed{t, members}
 			b.must(err)
-			b.must(key.Generate().Save(keyFile))
+			b.must(clusterKey.Save(keyFile))
 			t.Cleanup(members.Kill)
 			members[0].Descriptors = descriptors
 			b.must(members.Start())

@@ -66,8 +66,10 @@ func newLobby(inner net.Listener, limit int, config *tls.Config, gate *gate, log
 		l.tls = config.Clone()
 		l.tls.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			known := slices.ContainsFunc(hello.SupportedProtos, func(word string) bool { return slices.Contains(passes, word) })
-			if known {
-				hello.Conn.(*visitor).stay()
+			if v := hello.Conn.(*visitor); known {
+				// Anyone can repeat a pass. So it keeps a place only while the member is the one that is waited for.
+				v.stay()
+				defer v.becomeStranger()
 			}
 			if err := gate.beforeHandshake(hello, known); err != nil || config.GetConfigForClient == nil {
 				return nil, err
@@ -178,6 +180,15 @@ type visitor struct {
 	closed bool
 }
 
+// becomeStranger undoes stay.
+func (v *visitor) becomeStranger() {
+	v.lobby.mu.Lock()
+	defer v.lobby.mu.Unlock()
+	if !v.closed {
+		v.since, v.place = time.Now(), v.lobby.strangers.PushBack(v)
+	}
+}
+
 // stay keeps the connection from having to make way.
 func (v *visitor) stay() {
 	v.lobby.mu.Lock()
@@ -203,7 +214,7 @@ func (v *visitor) Read(into []byte) (int, error) {
 func (v *visitor) Close() error {
 	v.cancel()
 	err := v.Conn.Close()
-	v.stay()
+	defer v.stay() // once it is closed, and so cannot become a stranger again
 	v.lobby.mu.Lock()
 	defer v.lobby.mu.Unlock()
 	if !v.closed {
