@@ -36,16 +36,6 @@ func (d *Directory) mark(beat, record *mvccpb.KeyValue) (*pb.TxnRequest, error) 
 // LeaseLength implements [directory.Clerk].
 func (d *Directory) LeaseLength() time.Duration { return d.lease }
 
-// Location implements [directory.Clerk].
-func (d *Directory) Location() string {
-	parts := []string{string(d.keys)}
-	for _, member := range d.pool.members {
-		parts = append(parts, member.address)
-	}
-	slices.Sort(parts)
-	return strings.Join(parts, ",")
-}
-
 // Acknowledge implements [directory.Clerk].
 func (d *Directory) Acknowledge(ctx context.Context, all []directory.Acknowledgement) error {
 	ctx = relay.AsCheck(ctx) // it must not wait behind the claims that wait for it

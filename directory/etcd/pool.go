@@ -79,9 +79,8 @@ func newEndpoint(index int, address string, config security) (*endpoint, error) 
 		config = plainTLS
 	}
 	address = hostPort(address)
-	_, port, err := net.SplitHostPort(address)
-	if _, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || strings.ContainsAny(address, " \t;,\"'") {
-		return nil, errors.New("it is not of the form host:port")
+	if err := checkAddress(address); err != nil {
+		return nil, err
 	}
 	creds := insecure.NewCredentials()
 	if config() != nil {
@@ -103,6 +102,14 @@ func newEndpoint(index int, address string, config security) (*endpoint, error) 
 			MinConnectTimeout: dial.Patience,
 		}))
 	return &endpoint{index: index, address: address, tls: config, conn: conn}, err
+}
+
+func checkAddress(address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if _, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || strings.ContainsAny(address, " \t;,\"'") {
+		return errors.New("it is not of the form host:port")
+	}
+	return nil
 }
 
 // readToTheEnd leaves it to the reader to report that a member has hung up. TLS 1.3 refuses a

@@ -75,6 +75,7 @@ type Node struct {
 	dialServer atomic.Pointer[func() (net.Conn, error)] // see AcceptTunnels
 
 	config   Config
+	home     home // may be nil
 	machine  Machine
 	listener transport.Listener
 	address  string
@@ -135,7 +136,7 @@ func New(config Config, machine Machine) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		config: config, machine: machine, listener: listener, address: address, random: NewRandom(), line: newLine(),
+		config: config, home: homeOf(config.Directory), machine: machine, listener: listener, address: address, random: NewRandom(), line: newLine(),
 		alarm: alarm, wakeAt: clock.Never, resumeAt: clock.Never, dialErrors: map[string]error{}, drainedAs: map[uint64]bool{},
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())

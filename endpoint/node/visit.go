@@ -22,6 +22,9 @@ var errNoGuest = errors.New("this process has a lease or work, or is leaving")
 // Visit has a node with no lease serve as a guest for a name, unless that costs work, and returns the guest's record.
 // The claim that is under way ends that. A node whose lease has lapsed gives it up, and so makes one.
 func (n *Node) Visit(name string, meta []byte, invitation jury.Invitation) (guest directory.Record, err error) {
+	if n.home != nil && invitation.From != (link.Peer{}) && !n.home.SharesCluster(invitation.Location, invitation.Incarnation) {
+		return guest, errOtherCluster
+	}
 	err = errNoGuest
 	n.Do(func(now clock.Time) {
 		if !n.stays() {
@@ -116,6 +119,9 @@ func (n *Node) InviteGuests(vacancies, urgent func() []link.Peer, stranded func(
 func (n *Node) invite(invitation jury.Invitation) {
 	ctx, cancel := context.WithTimeout(n.ctx, 3*time.Second)
 	defer cancel()
+	if n.home != nil {
+		invitation.Location = n.home.Location()
+	}
 	argument, _ := json.Marshal(invitation) // plain fields cannot fail
 	body, err := ask(ctx, n.config.Transport, invitation.Lost.Address, Question{Topic: TopicInvitation, Argument: string(argument)})
 	var guest directory.Record

@@ -23,7 +23,10 @@ const (
 
 // Invitation asks the process at a lost holder's address to serve as a guest.
 type Invitation struct {
+	// From is zero if a process invites itself.
 	From, Lost link.Peer
+	// Location is that of the sender's directory, since a process of another cluster may be at the address.
+	Location string
 	// Incarnation and Lease are the fleet's.
 	Incarnation uint64
 	Lease       time.Duration
@@ -142,7 +145,8 @@ func (c *Court) Invitations(vacancies, urgent func() []link.Peer, now clock.Time
 	first := max(0, slices.IndexFunc(lost, func(p link.Peer) bool { return p.Address > c.guests.lastInvited }))
 	for i := range min(len(lost), maxInvitations) {
 		next := lost[(first+i)%len(lost)]
-		all, c.guests.lastInvited = append(all, Invitation{self, next, self.Epoch.Incarnation, c.tenure.length, hasDirectory}), next.Address
+		all = append(all, Invitation{From: self, Lost: next, Incarnation: self.Epoch.Incarnation, Lease: c.tenure.length, GuestsOnly: hasDirectory})
+		c.guests.lastInvited = next.Address
 	}
 	return all
 }

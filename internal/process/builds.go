@@ -91,6 +91,9 @@ type weighedDirectory struct {
 	ours    roster.Info
 }
 
+// Unwrap lets the node ask which cluster it is of.
+func (d weighedDirectory) Unwrap() directory.Directory { return d.Directory }
+
 func (d weighedDirectory) Claim(ctx context.Context, record directory.Record) (directory.Lease, error) {
 	lease, err := d.Directory.Claim(ctx, record)
 	if err != nil {

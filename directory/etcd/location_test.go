@@ -1,0 +1,45 @@
+package etcd_test
+
+import (
+	"log/slog"
+	"testing"
+
+	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/jury"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/transport/tcp"
+)
+
+func TestAStageIsAGuestOnlyOfItsOwnCluster(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	member := b.members[0].ClientAddress
+	gateways, detour := b.open(etcd.Config{Endpoints: []string{member, "127.0.0.1:1"}}), b.proxy(member).address
+	invitation := jury.Invitation{
+		From: link.Peer{Instance: 1}, Location: gateways.Location(), Incarnation: b.claim(gateways, "gateway").Record().Epoch.Incarnation, Lease: lease,
+	}
+	inTouch := b.open(etcd.Config{Endpoints: []string{detour}})
+	b.claim(inTouch, "other")
+	for name, c := range map[string]struct {
+		dir     *etcd.Directory
+		accepts bool
+	}{
+		"an address in common":           {b.open(etcd.Config{}), true},
+		"another way to the same member": {inTouch, true},
+		"no address in common":           {b.open(etcd.Config{Endpoints: []string{detour}}), false},
+		"another prefix":                 {b.open(etcd.Config{Prefix: "other"}), false},
+		"a prefix that ends alike":       {b.open(etcd.Config{Prefix: "other,baton"}), false},
+	} {
+		stage, err := node.New(node.Config{
+			Directory: c.dir, Transport: tcp.New(tcp.Config{}), Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
+			MayStartAnew: func(clock.Time) bool { return true },
+		}, &idle{})
+		b.must(err)
+		if _, err := stage.Visit("a", nil, invitation); (err == nil) != c.accepts {
+			t.Errorf("with %s, the invitation got %v", name, err)
+		}
+		stage.Stop(node.ErrLeft)
+	}
+}
