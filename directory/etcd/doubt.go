@@ -61,10 +61,11 @@ func (d *Directory) answerDoubt(ctx context.Context, stored *mvccpb.KeyValue, ju
 	return true, err
 }
 
-// trustsRenewal reports whether a renewal that was sent at some time shows that the name has had no other holder.
+// trustsRenewal reports whether a renewal shows that the name has had no other holder.
 // A lease that ran until then shows that by itself. After a lapse, the members may have forgotten a successor.
-func (l *lease) trustsRenewal(ctx context.Context, h *hold, sent clock.Time) bool {
-	if sent < l.Account().Until() || !l.dir.pool.embedded.Load() { // an operator's etcd does not say when it has resumed
+func (l *lease) trustsRenewal(ctx context.Context, h *hold, got answer) bool {
+	ownEtcd := got.Connection == 0 // which does not say when it has resumed
+	if ownEtcd || got.sent < l.Account().Until() || got.Connection == l.trusted[got.member.index] {
 		return true
 	}
 	if !l.dir.pool.connect(ctx, tenure.Interval(l.dir.lease)/2) { // renewals must not wait for a handshake

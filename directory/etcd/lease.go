@@ -30,6 +30,7 @@ type lease struct {
 	token   string
 	hold    atomic.Pointer[hold]
 	relays  []*relay.Client // by endpoint
+	trusted []int           // by endpoint: the last connection whose answer has extended the lease
 	stop    context.CancelFunc
 	latency time.Duration // of the last renewal
 	// doubted is the format of the last era in which the lease was renewed after a lapse, first at doubtedAt.
@@ -64,6 +65,7 @@ func (d *Directory) startLease(ctx context.Context, h *hold, record directory.Re
 	for _, member := range d.pool.members {
 		l.relays = append(l.relays, relay.NewClient(member.address, member.tls()))
 	}
+	l.trusted = make([]int, len(l.relays))
 	if l.Remaining() < d.lease/2 {
 		// The claim was slow. If this fails too, the loop finds out and deals with it.
 		sent, _ = l.renew(ctx, 0)
@@ -136,12 +138,15 @@ func (l *lease) readyToChangeJury(ctx context.Context) bool {
 	return l.Account().WantsChange() && l.dir.pool.connect(ctx, tenure.Interval(l.dir.lease)/2)
 }
 
+// answer is a member's, to a renewal that was sent at some time.
+type answer struct {
+	relay.Reply
+	member *endpoint
+	sent   clock.Time
+}
+
 // renew retries until the directory answers, and returns when the try that it answered was sent.
 func (l *lease) renew(ctx context.Context, load int) (clock.Time, error) {
-	type answer struct {
-		relay.Reply
-		sent clock.Time
-	}
 	h := l.hold.Load()
 	pool, floor := l.dir.pool, h.era.revision.Load()
 	renewal := relay.Renewal{Key: h.beat, Created: h.created, Value: heartbeat{l.dir.lease, load, h.jurors}.encode()}
@@ -149,10 +154,10 @@ func (l *lease) renew(ctx context.Context, load int) (clock.Time, error) {
 		sent := clock.Now()
 		if pool.embedded.Load() {
 			reply, err := l.relays[member.index].Renew(renewal)
-			return answer{reply, sent}, err
+			return answer{reply, member, sent}, err
 		}
 		reply, err := pool.txnAt(ctx, member, renewal.Txn())
-		return answer{relay.Reply{Held: reply.GetSucceeded(), Revision: reply.GetHeader().GetRevision()}, sent}, err
+		return answer{relay.Reply{Held: reply.GetSucceeded(), Revision: reply.GetHeader().GetRevision()}, member, sent}, err
 	})
 	if err == nil {
 		err = l.dir.checkRevision(ctx, h.era, floor, got.Revision)
@@ -164,7 +169,8 @@ func (l *lease) renew(ctx context.Context, load int) (clock.Time, error) {
 		return 0, err
 	}
 	l.latency = clock.Now() - got.sent
-	if l.trustsRenewal(ctx, h, got.sent) {
+	if l.trustsRenewal(ctx, h, got) {
+		l.trusted[got.member.index] = got.Connection
 		l.Extend(got.sent)
 	}
 	return got.sent, nil

@@ -10,7 +10,9 @@
 
 **Tests.** `TestASnapshotRevivesNoLapsedLease`, `TestASnapshotGrantsNoNameThatItHasForgotten`. `TestARestartOfEverythingNeedsNoCommand` guards the other side.
 
-**Cost.** A renewal after a lapse costs one more read. If most gateways end with the members, and their folders do not return, new processes are guests for six hours or until `baton free-names --yes`. A lapsed lease with no jury waits one lease after the members resume.
+**Cost.** A renewal after a lapse costs one more read, if it goes over a new connection. If most gateways end with the members, and their folders do not return, new processes are guests for six hours or until `baton free-names --yes`. A lapsed lease with no jury waits one lease after the members resume.
+
+**What went wrong.** My first version read the doubt after every lapse. `TestNobodyHangsUpOnASlowMember` caught that: a slow member would have got a new connection from every holder. A relay now hangs up when the members resume, so an old connection shows that they have not. Reading that code also showed that a member which ran through a revival renewed leases before it had written the doubt.
 
 **What lost, by argument.**
 

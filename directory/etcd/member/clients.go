@@ -129,12 +129,16 @@ func (m *Member) interceptor(s *server) grpc.UnaryServerInterceptor {
 }
 
 // commit applies a batch of the relay, which keeps its connections while etcd comes and goes.
-func (m *Member) commit(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+func (m *Member) commit(ctx context.Context, request *pb.TxnRequest) (_ *pb.TxnResponse, revival uint64, err error) {
 	server := m.server.Load()
 	if server == nil || !server.serving.Load() {
-		return nil, errNotRunning
+		return nil, 0, errNotRunning
 	}
-	return server.commit(ctx, request)
+	response, err := server.commit(ctx, request)
+	if err == nil && !server.settleRevival(ctx) { // a holder that asks next must find the doubt
+		err = errNotRunning
+	}
+	return response, server.settled.Load(), err
 }
 
 // commit applies a transaction. A proposal sent to a leader that has failed is lost without a

@@ -25,6 +25,7 @@ type Client struct {
 
 	mu     sync.Mutex // held for a whole exchange
 	conn   net.Conn
+	dialed int
 	closed bool
 }
 
@@ -51,7 +52,7 @@ func (c *Client) Renew(renewal Renewal) (Reply, error) {
 	if reply[0] != held && reply[0] != gone {
 		return Reply{}, errFailed
 	}
-	return Reply{Held: reply[0] == held, Revision: int64(binary.BigEndian.Uint64(reply[1:]))}, nil
+	return Reply{Held: reply[0] == held, Revision: int64(binary.BigEndian.Uint64(reply[1:])), Connection: c.dialed}, nil
 }
 
 func (c *Client) exchange(renewal Renewal, reply []byte) error {
@@ -62,6 +63,7 @@ func (c *Client) exchange(renewal Renewal, reply []byte) error {
 			return err
 		}
 		c.conn, frame = conn, []byte(Greeting)
+		c.dialed++
 	}
 	if err := c.conn.SetDeadline(time.Now().Add(dial.Patience)); err != nil {
 		return err

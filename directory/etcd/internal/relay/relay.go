@@ -82,6 +82,8 @@ type Renewal struct {
 type Reply struct {
 	Held     bool
 	Revision int64
+	// Connection counts those of the client, from 1. The members have forgotten nothing between two replies over one.
+	Connection int
 }
 
 // Txn returns the renewal as a transaction.

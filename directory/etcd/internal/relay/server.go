@@ -28,8 +28,8 @@ const (
 	idleTimeout = time.Minute
 )
 
-// Commit applies a transaction, or fails when ctx ends.
-type Commit func(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error)
+// Commit applies a transaction, or fails when ctx ends. revival changes whenever the members resume from their disks.
+type Commit func(ctx context.Context, request *pb.TxnRequest) (_ *pb.TxnResponse, revival uint64, err error)
 
 // Server is a member's relay.
 type Server struct {
@@ -40,8 +40,22 @@ type Server struct {
 // waiting is a renewal whose holder waits for the reply.
 type waiting struct {
 	Renewal
-	conn    net.Conn
+	conn    *holder
 	arrived time.Time
+}
+
+// holder is a connection. All its answers are of one revival, so only a new one can bring an old disk's.
+type holder struct {
+	net.Conn
+	answered bool
+	revival  uint64
+}
+
+func (h *holder) mayAnswerIn(revival uint64) bool {
+	if !h.answered {
+		h.answered, h.revival = true, revival
+	}
+	return h.revival == revival
 }
 
 // NewServer returns a relay that does nothing until Run.
@@ -59,13 +73,14 @@ func (s *Server) Serve(ctx context.Context, conn net.Conn) {
 	if _, err := io.ReadFull(reader, greeting); err != nil || string(greeting) != Greeting {
 		return
 	}
+	from := &holder{Conn: conn}
 	for conn.SetReadDeadline(time.Now().Add(idleTimeout)) == nil {
 		renewal, err := readRenewal(reader)
 		if err != nil {
 			return
 		}
 		select {
-		case s.queue <- waiting{renewal, conn, time.Now()}:
+		case s.queue <- waiting{renewal, from, time.Now()}:
 		case <-ctx.Done():
 			return
 		}
@@ -108,9 +123,13 @@ func (s *Server) settle(ctx context.Context, batch []waiting) {
 	for i, one := range batch {
 		renewals[i] = txn.Nest(one.Txn())
 	}
-	outcome, err := s.commit(ctx, txn.If().Then(renewals...))
+	outcome, revival, err := s.commit(ctx, txn.If().Then(renewals...))
 	deadline := time.Now().Add(commitTimeout)
 	for i, one := range batch {
+		if err == nil && !one.conn.mayAnswerIn(revival) {
+			_ = one.conn.Close()
+			continue
+		}
 		reply := [replyBytes]byte{failed}
 		if err == nil {
 			reply[0] = gone
