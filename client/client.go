@@ -6,14 +6,20 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
 	"time"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"fernhollow.example/baton/internal/http/resume"
 	"fernhollow.example/baton/model"
@@ -44,6 +50,7 @@ type Client struct {
 }
 
 // Request asks for one completion. Give one of Prompt, PromptTokens, Messages and Chat.
+// Every string must be UTF-8.
 type Request struct {
 	Model        string
 	Prompt       string
@@ -81,7 +88,7 @@ func New(config Config) (*Client, error) {
 func (c *Client) Close() { c.pool.Close() }
 
 // Generate returns once a gateway has accepted the request. It does not wait out a refusal.
-// The error is a [*Refusal], a [*StatusError], [ErrUnreachable] or that of ctx.
+// The error is a [*Refusal], a [*StatusError], [ErrUnreachable], that of ctx, or that of encoding the request.
 // Ending ctx cancels the generation.
 func (c *Client) Generate(ctx context.Context, request Request) (*Stream, error) {
 	path, body, err := request.encode()
@@ -134,8 +141,18 @@ func (r *Request) encode() (path string, body []byte, err error) {
 	if err := r.addFields(fields); err != nil {
 		return "", nil, err
 	}
-	body, err = json.Marshal(fields)
+	body, err = marshal(fields)
 	return path, body, err
+}
+
+// marshal refuses a string that is not UTF-8. [json.Marshal] writes each bad byte as \ufffd, which would
+// change a prompt, and give two customers one salt.
+func marshal(fields map[string]any) ([]byte, error) {
+	body, err := json.Marshal(fields)
+	if err == nil && bytes.Contains(body, []byte(`\ufffd`)) {
+		err = jsonv2.MarshalWrite(io.Discard, fields, jsonv1.DefaultOptionsV1(), jsonv1.ReportErrorsWithLegacySemantics(false), jsontext.AllowInvalidUTF8(false))
+	}
+	return body, err
 }
 
 // resumeFields are added to a request later.

@@ -257,3 +257,29 @@ func TestBadURLs(t *testing.T) {
 		}
 	}
 }
+
+func TestTextThatIsNotUTF8IsAnErrorAndIsNotChanged(t *testing.T) {
+	gateway := httptest.NewServer(http.NotFoundHandler())
+	defer gateway.Close()
+	c, err := client.New(client.Config{URLs: []string{gateway.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	const bad = "\xc8"
+	for field, request := range map[string]client.Request{
+		"cache_salt": {CacheSalt: bad},
+		"prompt":     {Prompt: bad},
+		"stop":       {Stop: []string{bad}},
+		"messages":   {Messages: []model.Message{{Role: "user", Content: bad}}},
+		"tools":      {Fields: map[string]any{"tools": []struct{ Name string }{{bad}}}},
+	} {
+		if _, err := c.Generate(t.Context(), request); err == nil || !strings.Contains(err.Error(), field) {
+			t.Errorf("%s: got %v", field, err)
+		}
+	}
+	_, err = c.Generate(t.Context(), client.Request{Prompt: "\ufffd \\ufffd"})
+	if _, sent := errors.AsType[*client.StatusError](err); !sent {
+		t.Errorf("valid text got %v", err)
+	}
+}

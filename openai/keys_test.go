@@ -103,3 +103,13 @@ func TestACursorIsNoKeyAtAnotherClusterWithTheSameSecret(t *testing.T) {
 	cursor := theirs.post(ask(everything), "Authorization", "Bearer bob").Header.Get(startHeader)
 	ours.post(ask(everything), "Authorization", "Bearer bob", cursorHeader, cursor).wantError(http.StatusUnauthorized, "invalid_api_key")
 }
+
+// Python spells a byte that is not UTF-8 as half of a surrogate pair, and all halves decode to one character.
+func TestASaltThatWouldMergeWithOthersIsRefused(t *testing.T) {
+	for salt, valid := range map[string]bool{`\udcc8`: false, `\ud83d\ude00`: true, `\ufffd`: true} {
+		f, _ := newFields([]byte(`{"cache_salt":"` + salt + `"}`))
+		if readSalt(f); (f.err == nil) != valid {
+			t.Errorf("%s: got %v", salt, f.err)
+		}
+	}
+}

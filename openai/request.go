@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"math"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/http/responses"
 	"fernhollow.example/baton/model"
@@ -96,10 +98,16 @@ func readSampling(f *fields) model.Sampling {
 	return sampling
 }
 
-// readSalt refuses an empty salt, which is likely a tenant's id that went missing.
+// readSalt refuses an empty salt, which is likely a tenant's id that went missing, and one that
+// decoding would make equal to others.
 func readSalt(f *fields) (salt string) {
-	if f.decode("cache_salt", "a string", &salt) && (salt == "" || len(salt) > maxSaltBytes) {
+	raw := jsontext.Value(f.members["cache_salt"])
+	switch {
+	case !f.decode("cache_salt", "a string", &salt):
+	case salt == "" || len(salt) > maxSaltBytes:
 		f.fail(badField("cache_salt", "invalid_value", "must have from 1 to %d bytes, not %d", maxSaltBytes, len(salt)))
+	case !raw.IsValid():
+		f.fail(badField("cache_salt", "invalid_value", "has half of a surrogate pair; send a binary salt as hexadecimal"))
 	}
 	return salt
 }
