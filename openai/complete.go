@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/base/ticket"
 	"fernhollow.example/baton/internal/http/connlimit"
 	"fernhollow.example/baton/internal/http/responses"
 	"fernhollow.example/baton/model"
@@ -164,7 +165,7 @@ func (s *Server) start(c *completion, r *http.Request, account *account, usedRes
 	c.RequestID, c.Cursor = requestID(r), r.Header.Get(cursorHeader)
 	c.Tier = c.tierUnder(account)
 	c.Caller = baton.TraceContext{TraceParent: r.Header.Get("Traceparent"), TraceState: r.Header.Get("Tracestate")}
-	c.Ticket = r.Header.Get("Baton-Ticket")
+	c.Ticket = r.Header.Get(ticket.Header)
 	c.KeepsStartCursor = r.Header.Get(startHeader) == "keep"
 	if c.Resumable || c.Cursor != "" {
 		c.Format = c.format(s.spelling())

@@ -1,12 +1,14 @@
 package proxy
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestARequestWhoseAcceptanceIsLostIsBilledOnce(t *testing.T) {
@@ -28,5 +30,16 @@ func TestARequestWhoseAcceptanceIsLostIsBilledOnce(t *testing.T) {
 	defer d.mu.Unlock()
 	if len(d.billed) != 1 {
 		t.Errorf("it is billed under %d ids", len(d.billed))
+	}
+}
+
+func TestAClientsOwnTicketIsKeptWhileItCounts(t *testing.T) {
+	r := newRig(t)
+	recent := fmt.Sprint(time.Now().Unix(), "-mine")
+	for _, own := range []string{recent, "1-stale"} {
+		post(t, r.proxy, ask(prompt), "Baton-Ticket", own)
+		if _, sent := r.lastPost(); (sent.Get("Baton-Ticket") == own) != (own == recent) {
+			t.Errorf("for the ticket %s, the gateway got %s", own, sent.Get("Baton-Ticket"))
+		}
 	}
 }

@@ -5,9 +5,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"strconv"
-	"strings"
-	"time"
+
+	"fernhollow.example/baton/internal/base/ticket"
 )
 
 // A client whose acceptance was lost has no cursor, and so sends its request anew. If both tries bring
@@ -16,12 +15,13 @@ import (
 
 // idFor returns the id of a new request at its place. It is false unless the request has a recent ticket.
 func (is *Issuer) idFor(r *Request, c *Place) (id ID, ok bool) {
-	stamp, _, _ := strings.Cut(r.Ticket, "-")
-	seconds, err := strconv.ParseUint(stamp, 10, 32)
-	if err != nil || time.Since(time.Unix(int64(seconds), 0)).Abs() > Window {
+	seconds, counts := ticket.Time(r.Ticket)
+	if !counts {
 		return id, false
 	}
-	signer := hmac.New(sha256.New, is.Secret)
+	// A client that could compute ids could search for two requests with one bill. The incarnation is
+	// random, and unlike the secret it is the same at all gateways while the cluster's key changes.
+	signer := hmac.New(sha256.New, binary.BigEndian.AppendUint64(nil, is.Cluster()))
 	_, _ = fmt.Fprintf(signer, "ticket %q %x %d", r.Ticket, c.digest, r.MaxTokens) // a hash cannot fail
-	return ID(signer.Sum(binary.BigEndian.AppendUint32(nil, uint32(seconds)))), true
+	return ID(signer.Sum(binary.BigEndian.AppendUint32(nil, seconds))), true
 }

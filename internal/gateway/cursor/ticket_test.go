@@ -39,3 +39,16 @@ func TestOnlyTheSameRequestWithARecentTicketGetsTheSameID(t *testing.T) {
 		}
 	}
 }
+
+func TestATicketsIDOutlivesAChangeOfTheSecret(t *testing.T) {
+	request := Request{Prompt: []model.Token{1}, MaxTokens: 9, Resumable: true, Ticket: fmt.Sprint(time.Now().Unix(), "-a")}
+	idAt := func(g *gateway) ID {
+		place, _, _ := g.Start(&request)
+		return place.ID
+	}
+	before, after, foreign := gatewayWithSecret("old"), gatewayWithSecret("new"), gatewayWithSecret("old")
+	foreign.Cluster = func() uint64 { return 2 }
+	if idAt(before) != idAt(after) || idAt(before) == idAt(foreign) {
+		t.Errorf("got %v, then %v, and %v at another cluster", idAt(before), idAt(after), idAt(foreign))
+	}
+}

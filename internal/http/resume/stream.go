@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"time"
 
+	"fernhollow.example/baton/internal/base/ticket"
 	"fernhollow.example/baton/model"
 )
 
@@ -81,7 +82,10 @@ type Stream struct {
 // Open returns once a gateway has accepted. The error is a [*Reply], [ErrUnreachable] or that of
 // ctx. Ending ctx cancels the generation.
 func (p *Pool) Open(ctx context.Context, generation Generation) (*Stream, error) {
-	s := &Stream{pool: p, watch: p.acquire(), ctx: ctx, generation: generation, ticket: fmt.Sprint(time.Now().Unix(), "-", rand.Uint64())}
+	s := &Stream{pool: p, watch: p.acquire(), ctx: ctx, generation: generation, ticket: generation.Header.Get(ticket.Header)}
+	if _, counts := ticket.Time(s.ticket); !counts {
+		s.ticket = ticket.New()
+	}
 	s.cursor = []byte(generation.Header.Get(CursorHeader))
 	if err := s.connect(nil); err != nil {
 		p.release()
@@ -195,7 +199,7 @@ func (s *Stream) connect(lost *connection) error {
 	request := Request{http.MethodPost, s.generation.Path, s.generation.Header.Clone(), s.body(), s.generation.Route}
 	request.Header.Set(StartHeader, "keep")
 	request.Header.Set(promptHeader, "keep")
-	request.Header.Set("Baton-Ticket", s.ticket)
+	request.Header.Set(ticket.Header, s.ticket)
 	if !s.watch.hasChoice(request.Model) { // a hand-off would lose the stream, unless its reader came back at once
 		request.Header.Set(StartHeader, "stay")
 	}
