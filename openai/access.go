@@ -30,16 +30,19 @@ func newAccess(secrets []string, issued func(cursor, client string) bool) *acces
 		issued:    issued,
 		origins:   http.NewCrossOriginProtection(),
 	}
-	a.accounts.Store(&accounts{})
+	a.accounts.Store(new(accounts))
 	var keys []Key
 	for _, secret := range secrets {
 		keys = append(keys, Key{Secret: secret})
 	}
-	a.set(keys)
+	if len(keys) > 0 {
+		a.set(keys)
+	}
 	return a
 }
 
-func (a *access) keyless() bool { return len(*a.accounts.Load()) == 0 }
+// keyless reports whether there have never been keys. Removing the last one does not open the server.
+func (a *access) keyless() bool { return *a.accounts.Load() == nil }
 
 // identify returns the account of the request's API key.
 func (a *access) identify(r *http.Request) (*account, error) {

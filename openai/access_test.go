@@ -21,15 +21,15 @@ func TestLoadAPIKeys(t *testing.T) {
 		return LoadAPIKeys(path)
 	}
 	for _, text := range []string{
-		"a41be6307c\n5f1c09e2d7=", "# team\ra41be6307c\r5f1c09e2d7=\r", "# team\n\n a41be6307c \r\n\t5f1c09e2d7=\r\n", "\ufeffa41be6307c\n5f1c09e2d7=\n",
-		"\xff\xfe" + strings.Join(strings.Split("a41be6307c\r\n5f1c09e2d7=", ""), "\x00") + "\x00",
+		"a41be6307c9d52f8\n5f1c09e2d7b83a46=", "# team\ra41be6307c9d52f8\r5f1c09e2d7b83a46=\r", "# team\n\n a41be6307c9d52f8 \r\n\t5f1c09e2d7b83a46=\r\n", "\ufeffa41be6307c9d52f8\n5f1c09e2d7b83a46=\n",
+		"\xff\xfe" + strings.Join(strings.Split("a41be6307c9d52f8\r\n5f1c09e2d7b83a46=", ""), "\x00") + "\x00",
 	} {
 		keys, err := load(text)
-		wantSame(t, []any{keys, err}, []any{[]string{"a41be6307c", "5f1c09e2d7="}, nil})
+		wantSame(t, []any{keys, err}, []any{[]string{"a41be6307c9d52f8", "5f1c09e2d7b83a46="}, nil})
 	}
 	for text, want := range map[string]string{
 		"": "has no key", "# none\n": "has no key", "a\n\"secret\"": "line 2", "KEY=secret": "line 1", "a,secret": "line 1",
-		"# mine\nsecret": "line 2 does not look random",
+		"# mine\nsecret": "line 2 lacks the form",
 	} {
 		if _, err := load(text); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "secret") {
 			t.Errorf("%q: got %v, want %q and no key", text, err, want)

@@ -68,8 +68,14 @@ func (s *Server) SetKeys(keys []Key) error {
 	return nil
 }
 
-func (a *access) set(keys []Key) {
+// set replaces the keys. With none, nobody gets in. Each unchanged secret stays as it is, if it is listed now.
+func (a *access) set(keys []Key, unchanged ...string) {
 	old, fresh := *a.accounts.Load(), accounts{}
+	for _, secret := range unchanged {
+		if earlier := old[Key{Secret: secret}.digest()]; earlier != nil {
+			keys = append(keys, Key{secret, earlier.name, earlier.weight, earlier.tier})
+		}
+	}
 	for _, key := range keys {
 		digest, next := key.digest(), newAccount(key, nil)
 		next.alone = len(keys) == 1

@@ -3,6 +3,7 @@ package openai
 import (
 	"context"
 	"os"
+	"strings"
 	"time"
 )
 
@@ -16,14 +17,15 @@ type KeyFile struct{ first keyText }
 // OpenKeyFile reads and checks a file.
 func OpenKeyFile(path string) (*KeyFile, error) {
 	first := readKeyFile(path)
-	if _, _, err := first.parse(); err != nil {
+	if _, err := first.load(); err != nil {
 		return nil, err
 	}
 	return &KeyFile{first}, nil
 }
 
 // FollowKeys gives the server a file's keys, and returns. Until ctx ends, it takes them again when the
-// file changes, and at once when reload receives. A bad file is logged, and the old keys stay.
+// file changes, and at once when reload receives. A bad line is logged, and changes no other line's
+// effect. If the file is missing or empty, as it may be while it is replaced, the old keys stay.
 func (s *Server) FollowKeys(ctx context.Context, file *KeyFile, reload <-chan os.Signal) {
 	s.takeKeys(file.first)
 	go s.pollKeys(ctx, file.first, reload)
@@ -54,15 +56,19 @@ func (s *Server) pollKeys(ctx context.Context, taken keyText, reload <-chan os.S
 }
 
 func (s *Server) takeKeys(file keyText) {
-	keys, skipped, err := file.parse()
-	if err != nil {
+	if strings.TrimSpace(file.text) == "" {
+		_, err := file.load()
 		s.logger.Error("keeping the old API keys", "error", err)
 		return
 	}
-	if len(skipped) > 0 {
-		s.logger.Warn("took lines of the API key file that do not look random for headings or rules; begin such a line with #, or add name=NAME if it is a key",
-			"file", file.path, "lines", skipped)
+	list := file.parse()
+	if len(list.headings) > 0 {
+		s.logger.Warn("took lines of the API key file for headings; begin such a line with #, or add name=NAME if it is a key",
+			"file", file.path, "lines", list.headings)
 	}
-	s.access.set(keys)
-	s.logger.Info("read the API keys", "file", file.path, "keys", len(keys))
+	if len(list.faults) > 0 {
+		s.logger.Error("ignoring bad lines of the API key file", "lines", len(list.faults), "error", list.faults[0])
+	}
+	s.access.set(list.keys, list.misspelt...)
+	s.logger.Info("read the API keys", "file", file.path, "keys", len(list.keys))
 }

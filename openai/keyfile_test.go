@@ -10,30 +10,29 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 func TestHeadingsAndRulesAreNotKeys(t *testing.T) {
 	const random = "5f1c09e2d7a41be6307c"
 	for text, want := range map[string]string{
-		"api_key\n-------\nR":                  "R",
-		"Production\nR\n\nteam-b\n# new\nR2":   "R R2",
-		"Column1\n2027-01-07\nR":               "R",
-		"R\n- - -\nR2\n___\n...\n+---+\n***":   "R R2",
-		"token name=test\nalice weight=2\nR":   "token alice R",
-		"5f1c09e2d7\na41be6307c\nqZxKpLmWvBnY": "5f1c09e2d7 a41be6307c qZxKpLmWvBnY",
-		"Production\nR\nStaging":               "R",
+		"api_key\n-------\nR":                     "R",
+		"Production\nR\n\nteam-b\n# new\nR2":      "R R2",
+		"Column1\n2027-01-07\nR":                  "R",
+		"R\n- - -\nR2\n___\n...\n+---+\n***":      "R R2",
+		"token name=test\nalice weight=2\nR":      "token alice R",
+		"5f1c09e2d7\na41be6307c\nqZxKpLmWvBnY\nR": "R",
+		"Production\nR\nStaging":                  "R",
 		"Infrastructure\n---\nR\nTeamAlpha\nProd2027\nProd2027Q1EU\nk8s-e2e-eu-west-1a\n20270107\nCustomerSupportEngineeringTeamKeys": "R",
 		"Staging":          "",
 		"api_key\n-------": "",
 	} {
 		expand := strings.NewReplacer("R", random).Replace
-		keys, _, err := keyText{text: expand(text)}.parse()
+		keys, err := keyText{text: expand(text)}.load()
 		var got []string
 		for _, key := range keys {
 			got = append(got, key.Secret)
@@ -44,35 +43,55 @@ func TestHeadingsAndRulesAreNotKeys(t *testing.T) {
 	}
 }
 
-func TestLettersLookRandomUnlessTheyAreWords(t *testing.T) {
-	for line, want := range map[string]bool{"qzxkplmwvbnrtyh": false, "qZxKpLmWvBnRtYhG": false, "INFRASTRUCTUREENGINEERINGTEAMKEYS": true} {
-		if isHeading([]string{line}) != want {
-			t.Errorf("isHeading(%s) is not %v", line, want)
+func TestPlaceholdersAndTitlesAreNoKeysAndNoFaults(t *testing.T) {
+	for _, line := range []string{
+		"xxxxxx", "sk-xxxxxxxx", "0000000000000000", "00000000-0000-0000-0000-000000000000", "B2BCustomers2027Q1", "Uzytkownicy",
+		strings.Repeat("X", 26), strings.Repeat("A", 43) + "=", "sk-ant-api03-" + strings.Repeat("X", 48), "REPLACE_WITH_YOUR_OWN_API_KEY_2027",
+		"INFRASTRUCTUREENGINEERINGTEAMKEYS", "Production-Keys-For-Customers-2027", "<your key here>", "${API_KEY}",
+		"Production keys", "Production:", "[team-b]", "=== Użytkownicy (EU) ===", "key,name,weight",
+	} {
+		keys, err := keyText{text: line + "\nreal name=a"}.load()
+		if len(keys) != 1 || err != nil {
+			t.Errorf("%q: got %v and %v", line, keys, err)
 		}
 	}
 }
 
-func TestKnownAShortRandomKeyMayPassForAHeading(t *testing.T) {
-	source, raw := rand.NewChaCha8([32]byte{}), make([]byte, 12)
-	var verdict error
-	for range 2000 {
-		_, _ = source.Read(raw)
-		if key := base64.StdEncoding.EncodeToString(raw); isHeading([]string{key}) {
-			verdict = fmt.Errorf("%s is skipped", key)
+func TestNoOtherLineKeepsARemovedKeyAlive(t *testing.T) {
+	const kept = "kept name=a\n"
+	for text, want := range map[string]string{
+		"Production keys\n" + kept:        "kept",
+		"new weight=none\n" + kept:        "kept",
+		kept + "kept name=b\nnew name=c":  "kept new",
+		"kept name=a weight=1,5":          "kept",
+		kept + "// removed name=b":        "kept",
+		"Production":                      "",
+		"# kept name=a\n# removed name=b": "",
+		" \n":                             "kept removed",
+	} {
+		s := &Server{access: newAccess(nil, func(_, _ string) bool { return false }), logger: slog.New(slog.DiscardHandler)}
+		s.takeKeys(keyText{text: kept + "removed name=b"})
+		s.takeKeys(keyText{text: text})
+		working := slices.DeleteFunc([]string{"kept", "removed", "new"}, func(key string) bool {
+			_, err := s.access.identify(&http.Request{Header: http.Header{"Authorization": {"Bearer " + key}}})
+			return err != nil
+		})
+		if strings.Join(working, " ") != want {
+			t.Errorf("after %q, the keys are %v", text, working)
 		}
 	}
-	known.Fails(t, "short-key-passes-for-heading", verdict)
 }
 
-func TestGeneratedKeysLookRandom(t *testing.T) {
+func TestGeneratedKeysNeedNoSetting(t *testing.T) {
 	source, raw := rand.NewChaCha8([32]byte{}), make([]byte, 32)
 	for range 2000 {
 		_, _ = source.Read(raw)
 		for _, key := range []string{
 			hex.EncodeToString(raw[:8]), base64.StdEncoding.EncodeToString(raw), "sk-" + base64.RawURLEncoding.EncodeToString(raw),
+			base64.StdEncoding.EncodeToString(raw[:16]), "team-" + hex.EncodeToString(raw[:24]),
 			base32.StdEncoding.EncodeToString(raw)[:26], fmt.Sprintf("%x-%x-%x-%x-%x", raw[:4], raw[4:6], raw[6:8], raw[8:10], raw[10:16]),
 		} {
-			if isHeading([]string{key}) {
+			if !hasKeyForm(key) {
 				t.Errorf("%s is taken for a heading", key)
 			}
 		}
@@ -120,7 +139,7 @@ func TestKeysFollowTheirFile(t *testing.T) {
 		swap("two")
 		wantAfter(2, "two")
 
-		write("three weight=none")
+		write("two weight=none")
 		wantAfter(10, "two")
 		check(os.Remove(path))
 		wantAfter(10, "two")

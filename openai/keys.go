@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -24,6 +25,7 @@ var (
 	// another format is refused and not taken for keys that nobody has.
 	bearerToken = regexp.MustCompile(`^[A-Za-z0-9._~+/-]+=*$`)
 	keyName     = regexp.MustCompile(`^[\pL\pM\pN._@/-]+$`) // a count here would take megabytes, in every process
+	setting     = regexp.MustCompile(`^(?i:name|weight|tier)=|^\pL+=[^=]`)
 	lineEnd     = regexp.MustCompile(`\r\n?|\n`)
 )
 
@@ -41,11 +43,10 @@ type Key struct {
 }
 
 // LoadKeys reads a file whose lines are "KEY [name=NAME] [weight=NUMBER] [tier=TIER]". It skips blank lines,
-// rules, comments, which begin with #, and headings, which are bare words that do not look random.
+// comments, which begin with #, and headings: lines with no setting and nothing in the form of a generated key.
 // A file with no key is an error, and errors never quote the file.
 func LoadKeys(path string) ([]Key, error) {
-	keys, _, err := readKeyFile(path).parse()
-	return keys, err
+	return readKeyFile(path).load()
 }
 
 // keyText is one reading of a key file.
@@ -63,38 +64,57 @@ func readKeyFile(path string) keyText {
 	return keyText{path, text, err}
 }
 
-// parse also returns the numbers of the lines that it took for headings or rules.
-func (f keyText) parse() (keys []Key, skipped []int, err error) {
-	if f.err != nil {
-		return nil, nil, fmt.Errorf("API keys: %w", f.err)
-	}
+// keyList is what the lines of a key file say.
+type keyList struct {
+	keys     []Key
+	headings []int // the numbers of their lines
+	faults   []error
+	// misspelt are the secrets that begin a line whose settings have a fault.
+	misspelt []string
+}
+
+func (f keyText) parse() (list keyList) {
 	bySecret := map[string]Key{}
 	for i, line := range lineEnd.Split(f.text, -1) {
 		words := wordsOf(line)
 		if len(words) == 0 {
 			continue
 		}
-		if isHeading(words) {
-			skipped = append(skipped, i+1)
+		if !slices.ContainsFunc(words, setting.MatchString) && !slices.ContainsFunc(words, hasKeyForm) {
+			list.headings = append(list.headings, i+1)
 			continue
 		}
 		key, err := parseKey(words)
 		if earlier, repeated := bySecret[key.Secret]; err == nil && repeated && earlier != key {
 			err = errors.New("repeats an earlier key with another name, weight or tier")
 		}
-		if err != nil {
-			return nil, nil, fmt.Errorf("API keys: line %d of %s %w", i+1, f.path, err)
+		if err == nil {
+			list.keys, bySecret[key.Secret] = append(list.keys, key), key
+			continue
 		}
-		keys, bySecret[key.Secret] = append(keys, key), key
+		list.faults = append(list.faults, fmt.Errorf("API keys: line %d of %s %w", i+1, f.path, err))
+		if len(words) > 1 && strings.Contains(words[1], "=") {
+			list.misspelt = append(list.misspelt, key.Secret)
+		}
 	}
-	if len(keys) == 0 && len(skipped) > 0 {
-		return nil, nil, fmt.Errorf("API keys: %s has no key, since line %d does not look random and is taken for a heading; "+
-			"make a key with openssl rand -hex 24, or add name=NAME if it is one", f.path, skipped[len(skipped)-1])
+	return list
+}
+
+// load returns the keys of a file that has some, and no fault.
+func (f keyText) load() ([]Key, error) {
+	list := f.parse()
+	switch {
+	case f.err != nil:
+		return nil, fmt.Errorf("API keys: %w", f.err)
+	case len(list.faults) > 0:
+		return nil, list.faults[0]
+	case len(list.keys) > 0:
+		return list.keys, nil
+	case len(list.headings) > 0:
+		return nil, fmt.Errorf("API keys: %s has no key, since line %d lacks the form of one and is taken for a heading; "+
+			"make a key with openssl rand -hex 24, or add name=NAME if it is one", f.path, slices.Max(list.headings))
 	}
-	if len(keys) == 0 {
-		return nil, nil, fmt.Errorf("API keys: %s has no key; write one to a line, such as from openssl rand -hex 24", f.path)
-	}
-	return keys, skipped, nil
+	return nil, fmt.Errorf("API keys: %s has no key; write one to a line, such as from openssl rand -hex 24", f.path)
 }
 
 // LoadAPIKeys is [LoadKeys] for Config.APIKeys. It leaves out names, weights and tiers.
@@ -124,15 +144,15 @@ func parseKey(words []string) (Key, error) {
 	}
 	hasTier := false
 	for _, word := range words[1:] {
-		switch setting, value, _ := strings.Cut(word, "="); {
-		case strings.EqualFold(setting, "name") && key.Name == "" && value != "":
+		switch name, value, _ := strings.Cut(word, "="); {
+		case strings.EqualFold(name, "name") && key.Name == "" && value != "":
 			key.Name = value
-		case strings.EqualFold(setting, "weight") && key.Weight == 0:
+		case strings.EqualFold(name, "weight") && key.Weight == 0:
 			key.Weight, _ = strconv.ParseFloat(value, 64)
 			if key.Weight == 0 {
 				return key, errBadWeight
 			}
-		case strings.EqualFold(setting, "tier") && !hasTier:
+		case strings.EqualFold(name, "tier") && !hasTier:
 			tier, err := parseTier(value)
 			if err != nil {
 				return key, err

@@ -17,13 +17,13 @@ func TestLoadKeysWithNamesAndWeights(t *testing.T) {
 		return LoadKeys(path)
 	}
 	for _, text := range []string{
-		"a name=søk weight=0.5\n5f1c09e2d7=", "\ufeffa\tWeight=.5  NAME=søk # the search team\r\n5f1c09e2d7=\u00a0\r\n",
+		"a name=søk weight=0.5\n5f1c09e2d7b83a46=", "\ufeffa\tWeight=.5  NAME=søk # the search team\r\n5f1c09e2d7b83a46=\u00a0\r\n",
 	} {
 		keys, err := load(text)
-		wantSame(t, []any{keys, err}, []any{[]Key{{Secret: "a", Name: "søk", Weight: 0.5}, {Secret: "5f1c09e2d7="}}, nil})
+		wantSame(t, []any{keys, err}, []any{[]Key{{Secret: "a", Name: "søk", Weight: 0.5}, {Secret: "5f1c09e2d7b83a46="}}, nil})
 	}
 	for text, want := range map[string]string{
-		"alice secret": "only name=NAME", "secret name=a name=b": "once each", "secret name=two words": "no spaces",
+		"secret 5f1c09e2d7b83a46": "only name=NAME", "secret name=a name=b": "once each", "secret name=two words": "no spaces",
 		"secret weight=0": "weight from", "secret weight=1,5": "weight from", "secret weight=NaN": "weight from",
 		"secret weight=-1": "weight from", `secret name="a"`: "no quotes", "secret name=secret": "names are shown",
 		"secret name=a\nsecret weight=2": "line 2", "name=a secret": "must begin with a key",

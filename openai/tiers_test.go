@@ -12,7 +12,7 @@ import (
 )
 
 func TestAKeysLineNamesItsTier(t *testing.T) {
-	keys, _, err := keyText{text: "a tier=priority\r\nb name=jobs Tier=Batch # nights\nc tier=standard\nd weight=2"}.parse()
+	keys, err := keyText{text: "a tier=priority\r\nb name=jobs Tier=Batch # nights\nc tier=standard\nd weight=2"}.load()
 	wantSame(t, err, nil)
 	for i, want := range []baton.Tier{baton.Priority, baton.Batch, baton.Standard, baton.Standard} {
 		wantSame(t, keys[i].Tier, want)
@@ -24,7 +24,7 @@ func TestAKeysLineNamesItsTier(t *testing.T) {
 		"a tier=standard tier=batch":    "once each",
 		"a tier=batch\na tier=priority": "line 2 of keys repeats",
 	} {
-		if _, _, err := (keyText{path: "keys", text: text}).parse(); !strings.Contains(fmt.Sprint(err), want) {
+		if _, err := (keyText{path: "keys", text: text}).load(); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%q gave %v", text, err)
 		}
 	}

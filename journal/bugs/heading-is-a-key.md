@@ -8,7 +8,7 @@
 
 **Fix.** The burden is the other way round, and each line is judged alone: a bare line is a key only if it looks random.
 
-**Test.** `TestHeadingsAndRulesAreNotKeys`, and `TestGeneratedKeysLookRandom` for the other direction.
+**Test.** `TestHeadingsAndRulesAreNotKeys`, and `TestGeneratedKeysNeedNoSetting` for the other direction.
 
 **Cost.** A key such as `secret` needs `name=`. So may a short random one, by chance. The log names the line.
 

@@ -130,7 +130,7 @@ func TestSIGHUPReadsTheKeysAgainAndTracesShowTheirNames(t *testing.T) {
 	}
 	running := open(t, newClient(t, []string{gateway.URL}, expectations{apiKey: "old"}), "goes on", 50)
 
-	reload("new weight=none\n")
+	reload("old weight=none\n")
 	completes(t, running, "goes on", 50)
 	if code, _ := get(t, gateway.URL+"/v1/models", "old"); code != http.StatusOK {
 		t.Errorf("after a bad file, the old key gets %d", code)
