@@ -7,13 +7,16 @@ import (
 	"net/url"
 	"strings"
 	"sync/atomic"
+
+	"fernhollow.example/baton"
 )
 
 var errUnknownKey = newError(http.StatusUnauthorized, "invalid_api_key", "the API key is not one of this gateway's")
 
 // access decides who may use the server.
 type access struct {
-	accounts atomic.Pointer[accounts]
+	// earlier are the accounts from before the last change.
+	accounts, earlier atomic.Pointer[accounts]
 	// anonymous is everyone, when there are no keys.
 	anonymous *account
 	// revoked is shared by all the keys that have been taken out, and may only finish what they began.
@@ -59,11 +62,15 @@ func (a *access) identify(r *http.Request) (*account, error) {
 		return found, nil
 	}
 	// The cursor is the proof that the key was once good, so this works at a gateway that never knew it.
-	former := newAccount(Key{Secret: secret}, a.revoked)
+	// The cursor also has the tier, which no resume can raise.
+	former := newAccount(Key{Secret: secret, Tier: baton.Priority}, a.revoked)
 	if !a.issued(r.Header.Get(cursorHeader), former.client) {
 		return nil, errUnknownKey
 	}
-	former.revoked = true
+	former.revoked, former.unknown = true, true
+	if known := (*a.earlier.Load())[digest]; known != nil {
+		former.name, former.weight, former.counters, former.unknown = known.name, known.weight, known.counters, false
+	}
 	return former, nil
 }
 

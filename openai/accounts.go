@@ -25,6 +25,8 @@ type account struct {
 	alone bool
 	// revoked means that the key is no longer listed, and may only resume what was accepted.
 	revoked bool
+	// unknown means that it is revoked, and that its settings are forgotten too.
+	unknown bool
 	*tally
 	*counters
 }
@@ -87,6 +89,7 @@ func (a *access) set(keys []Key, unchanged ...string) {
 		fresh[digest] = next
 	}
 	fresh.takeCounters(old)
+	a.earlier.Store(&old)
 	a.accounts.Store(&fresh)
 }
 

@@ -70,7 +70,7 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 	s.connections.replies.add(connectionOf(r.Context()))
 	account.accepted.Add(1)
 	account.live.Add(1)
-	s.startMeter(c, account.name)
+	s.startMeter(c, account)
 	defer c.close(account)
 
 	c.reply = newReply(c.request, s.spec.Name, s.gateway.ModelVersion(), c.generation, s.tokenizer)

@@ -13,9 +13,12 @@ import (
 // whichever gateway, so of several with one ID only the furthest counts.
 type Usage struct {
 	// ID is the completion's, and RequestID the client's X-Request-Id.
-	ID, RequestID       string
-	Accepted            time.Time
-	KeyName             string
+	ID, RequestID string
+	Accepted      time.Time
+	KeyName       string
+	// KeyUnknown means that the gateway does not list the key, so KeyName is only the default.
+	// The gateway that first accepted the request has the right one.
+	KeyUnknown          bool
 	Tier                baton.Tier
 	Model, ModelVersion string
 	// CachedTokens are part of PromptTokens. OutputTokens counts those that were sent to the client.
@@ -44,12 +47,13 @@ type delivery struct {
 	end     func(Outcome) // nil if there is no meter
 }
 
-func (s *Server) startMeter(c *completion, keyName string) {
+func (s *Server) startMeter(c *completion, account *account) {
 	if s.meter == nil {
 		return
 	}
 	start := Usage{
-		ID: c.generation.ID(), RequestID: c.RequestID, Accepted: c.generation.Created(), KeyName: keyName, Tier: c.generation.Tier(),
+		ID: c.generation.ID(), RequestID: c.RequestID, Accepted: c.generation.Created(), Tier: c.generation.Tier(),
+		KeyName: account.name, KeyUnknown: account.unknown,
 		Model: s.spec.Name, ModelVersion: s.gateway.ModelVersion(), PromptTokens: len(c.Prompt),
 	}
 	c.delivery.tokens.Store(int64(c.count))

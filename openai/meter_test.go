@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"fernhollow.example/baton"
 )
 
 type metered struct {
@@ -47,5 +49,26 @@ func TestTheMeterCountsWhatAClientGotBeforeItLeft(t *testing.T) {
 	reply.Body.Close()
 	if got := <-ends; got.outcome != Cancelled || got.OutputTokens != 5 {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAResumeUnderARemovedKeyKeepsItsNameAndTier(t *testing.T) {
+	t.Parallel()
+	ends, c := make(chan metered, 3), newCluster(t).start(1)
+	f, stranger := c.front(withMeter(ends)), c.front(withMeter(ends), withKeys("new"))
+	wantSame(t, f.SetKeys([]Key{{Secret: "old", Name: "alice", Tier: baton.Priority}}), nil)
+	first := f.post(ask(everything), "Authorization", "Bearer old")
+	first.body()
+	<-ends
+	wantSame(t, f.SetKeys([]Key{{Secret: "new", Name: "alice"}}), nil)
+	resumeAt := func(f *front) metered {
+		f.post(ask(everything), "Authorization", "Bearer old", cursorHeader, first.Header.Get(startHeader)).body()
+		return <-ends
+	}
+	if got := resumeAt(f); got.KeyName != "alice" || got.Tier != baton.Priority {
+		t.Errorf("where the key was known, got %+v", got)
+	}
+	if got := resumeAt(stranger); !got.KeyUnknown || got.Tier != baton.Priority {
+		t.Errorf("where it never was, got %+v", got)
 	}
 }

@@ -35,6 +35,7 @@ type line struct {
 	RequestID    string         `json:"request_id,omitempty"`
 	Accepted     time.Time      `json:"accepted"`
 	Key          string         `json:"key"`
+	KeyUnknown   bool           `json:"key_unknown,omitzero"`
 	Tier         string         `json:"tier"`
 	Model        string         `json:"model"`
 	ModelVersion string         `json:"model_version"`
@@ -48,7 +49,7 @@ type line struct {
 func lineOf(u openai.Usage, outcome openai.Outcome) line {
 	return line{
 		V: version, ID: u.ID, RequestID: u.RequestID, Accepted: u.Accepted.UTC(), Key: u.KeyName, Tier: u.Tier.String(),
-		Model: u.Model, ModelVersion: u.ModelVersion,
+		KeyUnknown: u.KeyUnknown, Model: u.Model, ModelVersion: u.ModelVersion,
 		PromptTokens: uint32(u.PromptTokens), CachedTokens: uint32(u.CachedTokens), OutputTokens: uint32(u.OutputTokens), Outcome: outcome,
 	}
 }

@@ -70,12 +70,14 @@ type request struct {
 	payer                  unique.Handle[payer]
 	day                    int32
 	prompt, cached, output uint32
-	progress               progress
+	// naming ranks the line that gave the key: the furthest that knew it, and 0 if none did.
+	naming   uint32
+	progress progress
 }
 
 func requestOf(l *line) request {
 	who := unique.Make(payer{l.Key, l.Tier})
-	r := request{who, int32(l.Accepted.Unix() / secondsPerDay), l.PromptTokens, l.CachedTokens, l.OutputTokens, ended}
+	r := request{who, int32(l.Accepted.Unix() / secondsPerDay), l.PromptTokens, l.CachedTokens, l.OutputTokens, 0, ended}
 	switch l.Outcome {
 	case dropped:
 		r.progress, r.output = noRequest, l.Lines
@@ -84,6 +86,9 @@ func requestOf(l *line) request {
 	case openai.Completed:
 		r.progress = completed
 	default:
+	}
+	if !l.KeyUnknown {
+		r.naming = r.output*uint32(completed+1) + uint32(r.progress)
 	}
 	return r
 }
@@ -101,6 +106,9 @@ var tierRanks = map[string]int{"batch": -1, "priority": 1}
 func merge(further, other request) request {
 	if other.isPast(further) {
 		further, other = other, further
+	}
+	if other.naming > further.naming {
+		further.payer, further.naming = unique.Make(payer{other.payer.Value().key, further.payer.Value().tier}), other.naming
 	}
 	if other.output == 0 {
 		return further

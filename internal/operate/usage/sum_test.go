@@ -150,3 +150,15 @@ func TestAReplayIsNotBilledAsCached(t *testing.T) {
 		}
 	}
 }
+
+func TestALineThatKnewItsKeyNamesThePayer(t *testing.T) {
+	first := line{V: version, ID: strings.Repeat("ab", 12), Accepted: time.Now(), Key: "alice", Tier: "standard", Outcome: openai.Cut}
+	last := first
+	last.Key, last.KeyUnknown, last.OutputTokens, last.Outcome = "key-08de7007", true, 9, openai.Completed
+	for _, text := range [][]byte{last.appendTo(first.appendTo(nil)), first.appendTo(last.appendTo(nil))} {
+		rows := sumOf(t, folderWith(t, "usage.jsonl", string(text))).Rows
+		if len(rows) != 1 || rows[0].Key != "alice" || rows[0].OutputTokens != 9 {
+			t.Errorf("got %+v", rows)
+		}
+	}
+}
