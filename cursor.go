@@ -39,3 +39,7 @@ func (g *Gateway) Issued(cursor, client string) bool {
 func (g *Gateway) IssuedByOlderRelease(cursor, client string) bool {
 	return g.cursors.IssuedByOlderRelease(cursor, client)
 }
+
+// IsReplay reports whether the request brought a signed cursor or a ticket that is too old, or has been used too
+// often. It has the earlier request's id, but should be billed as a new one.
+func (s *Stream) IsReplay() bool { return s.replay }

@@ -165,6 +165,7 @@ func (k *sink) offer(ctx context.Context, order *owner.Request, brought cursor.R
 			return
 		}
 		order.Resumed = g.resumes.Privileged(&k.cursor, brought, now)
+		k.replay = g.resumes.IsReplay(&k.cursor, brought, now)
 		err = k.start(ctx, order, now)
 	}
 	settled := func(now clock.Time) bool {
@@ -226,6 +227,8 @@ func (k *sink) noteAnswer(ctx context.Context, order *owner.Request, refusal err
 	}
 	if order.Resumed {
 		g.resumes.Add(&k.cursor)
+	} else {
+		g.resumes.AddTry(&k.cursor)
 	}
 }
 

@@ -55,6 +55,7 @@ type Stream struct {
 	hasCursor  bool // even before the first token
 	resumable  bool
 	resumed    bool
+	replay     bool // fixed once it is accepted
 	story      story
 	recovery   Recovery
 }

@@ -17,6 +17,7 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory/memory"
+	"fernhollow.example/baton/internal/http/mux"
 	"fernhollow.example/baton/model"
 	network "fernhollow.example/baton/transport/memory"
 )
@@ -308,4 +309,16 @@ func (f *front) answer(conn net.Conn) response {
 		f.t.Fatal(err)
 	}
 	return response{reply, f.t}
+}
+
+// share opens a shared connection as the proxy does, or returns nil if the gateway declines.
+func (f *front) share(key string) *mux.Session {
+	f.t.Helper()
+	conn := f.dial("")
+	status, err := mux.Upgrade(f.t.Context(), conn, "http://"+f.address, "Bearer "+key)
+	wantSame(f.t, err, nil)
+	if status != http.StatusSwitchingProtocols {
+		return nil
+	}
+	return mux.Client(conn.(*net.TCPConn))
 }

@@ -256,7 +256,7 @@ func (c *completion) collect(ctx context.Context, emit func(model.Token, piece))
 	for {
 		finish, last, err := c.advance(math.MaxInt, emit)
 		if err != nil {
-			c.noteEnding(err)
+			c.noteUnsent(err)
 			return "", piece{}, failure(err)
 		}
 		if finish != "" {
@@ -267,6 +267,9 @@ func (c *completion) collect(ctx context.Context, emit func(model.Token, piece))
 		select {
 		case <-c.generation.Ready():
 		case <-ctx.Done():
+			unread, _ := c.generation.Take()
+			c.count += len(unread)
+			c.noteUnsent(ctx.Err())
 			return "", piece{}, ctx.Err()
 		}
 	}

@@ -1,18 +1,21 @@
 package openai
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/gateway/cursor"
 )
 
 // Usage is what a request has come to. Its figures count from the request's first acceptance, at
 // whichever gateway, so of several with one ID only the furthest counts.
 type Usage struct {
 	// ID is the completion's, and RequestID the client's X-Request-Id.
+	// A replay (see [baton.Stream.IsReplay]) is a new request, with an ID of its own.
 	ID, RequestID string
 	Accepted      time.Time
 	KeyName       string
@@ -21,7 +24,8 @@ type Usage struct {
 	KeyUnknown          bool
 	Tier                baton.Tier
 	Model, ModelVersion string
-	// CachedTokens are part of PromptTokens. OutputTokens counts those that were sent to the client.
+	// CachedTokens are part of PromptTokens. OutputTokens counts those whose write to the client has begun,
+	// or that were made for an unstreamed reply before its client left.
 	PromptTokens, CachedTokens, OutputTokens int
 }
 
@@ -56,16 +60,21 @@ func (s *Server) startMeter(c *completion, account *account) {
 		KeyName: account.name, KeyUnknown: account.unknown,
 		Model: s.spec.Name, ModelVersion: s.gateway.ModelVersion(), PromptTokens: len(c.Prompt),
 	}
+	paid := 0
+	if c.generation.IsReplay() {
+		id := cursor.NewID()
+		start.ID, start.RequestID, start.Accepted, paid = id.String(), cmp.Or(start.RequestID, start.ID), id.Created(), c.count
+	}
 	c.delivery.tokens.Store(int64(c.count))
 	c.delivery.outcome = Cancelled
 	c.delivery.end = s.meter(func() Usage {
 		usage := start
-		usage.OutputTokens, usage.CachedTokens = int(c.delivery.tokens.Load()), c.generation.CachedTokens()
+		usage.OutputTokens, usage.CachedTokens = int(c.delivery.tokens.Load())-paid, c.generation.CachedTokens()
 		return usage
 	})
 }
 
-// noteSent says that every token so far has gone to the client.
+// noteSent bills every token so far. It comes before their write, since a client can read all but a byte of that.
 func (c *completion) noteSent() {
 	if c.delivery.end != nil {
 		c.delivery.tokens.Store(int64(c.count))
@@ -84,6 +93,14 @@ func (c *completion) noteEnding(err error) {
 		c.delivery.outcome = Cancelled
 	default:
 		c.delivery.outcome = Failed
+	}
+}
+
+// noteUnsent is noteEnding for an unstreamed reply that is given up. A client that leaves pays as
+// for a stream, or it could have its prompts cached for nothing.
+func (c *completion) noteUnsent(err error) {
+	if c.noteEnding(err); c.delivery.outcome == Cancelled {
+		c.noteSent()
 	}
 }
 

@@ -3,10 +3,13 @@ package openai
 import (
 	"bufio"
 	"fmt"
+	"io"
+	"net"
 	"strings"
 	"testing"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/base/ticket"
 )
 
 type metered struct {
@@ -70,5 +73,53 @@ func TestAResumeUnderARemovedKeyKeepsItsNameAndTier(t *testing.T) {
 	}
 	if got := resumeAt(stranger); !got.KeyUnknown || got.Tier != baton.Priority {
 		t.Errorf("where it never was, got %+v", got)
+	}
+}
+
+// A shared stream whose window is shut takes part of a write, and blocks on the rest.
+func TestATokenCountsOnceItsWriteBegins(t *testing.T) {
+	t.Parallel()
+	ends := make(chan metered, 1)
+	f := newCluster(t).start(1).front(withMeter(ends))
+	stream := f.share("").Open()
+	_, _ = io.WriteString(stream, postOf(ask(`"max_tokens":400,"ignore_eos":true,"stream":true`)))
+	await(t, "the generation's end", func() bool { return f.gateway.Stats().Completed == 1 })
+	_ = stream.Carrier().(*net.TCPConn).CloseWrite()
+	got := <-ends
+	sent, _ := io.ReadAll(stream)
+	if begun := strings.Count(string(sent), dataField); got.OutputTokens < begun {
+		t.Errorf("the client got %d tokens, and is billed for %d", begun, got.OutputTokens)
+	}
+}
+
+func TestLeavingAnUnstreamedRequestDoesNotMakeItFree(t *testing.T) {
+	t.Parallel()
+	ends, c := make(chan metered, 1), newCluster(t).start(1)
+	f := c.front(withMeter(ends))
+	defer c.holdAt(len("Hi") + 4)()
+	conn := f.dial(postOf(ask(`"prompt":"Hi","max_tokens":50`)))
+	await(t, "five tokens", func() bool { return f.gateway.Stats().Tokens == 5 })
+	_ = conn.Close()
+	if got := <-ends; got.outcome != Cancelled || got.OutputTokens != 5 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestReplaysPastTheLimitAreBilledAsNewRequests(t *testing.T) {
+	t.Parallel()
+	ends := make(chan metered, 1)
+	f := newCluster(t).start(1).front(withMeter(ends))
+	first := f.post(ask(everything))
+	first.body()
+	<-ends
+	for header, value := range map[string]string{cursorHeader: first.Header.Get(startHeader), ticket.Header: ticket.New()} {
+		bills := map[string]bool{}
+		for range 4 + 3 {
+			f.post(ask(everything), header, value).body()
+			bills[(<-ends).ID] = true
+		}
+		if len(bills) != 1+3 {
+			t.Errorf("seven requests with one %s have %d bills", header, len(bills))
+		}
 	}
 }

@@ -241,6 +241,7 @@ func (s *eventStream) finish() {
 		s.endEvent(s.reply.appendUsageChunk(s.beginEvent(), s.count))
 	}
 	s.endEvent(append(s.beginEvent(), "[DONE]"...))
+	s.noteSent()
 	if _, err := s.w.Write(s.buffer); err == nil {
 		s.noteEnding(nil)
 	}
@@ -263,12 +264,10 @@ func (s *eventStream) open() {
 // send writes the buffer as a chunk of the body, which over HTTP/1.1 is always chunked.
 func (s *eventStream) send() {
 	if len(s.buffer) > 0 && !s.broken {
+		s.noteSent()
 		s.buffer = chunk.Wrap(s.buffer)
 		_, err := s.conn.Write(s.buffer)
 		s.broken = err != nil
-	}
-	if !s.broken && len(s.conn.backlog) == 0 {
-		s.noteSent()
 	}
 	s.buffer, s.sentAt = s.buffer[:0], time.Since(s.began)
 }

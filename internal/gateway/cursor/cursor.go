@@ -54,7 +54,8 @@ const (
 // ID is the time in seconds, then random bytes.
 type ID [12]byte
 
-func newID() (id ID) {
+// NewID returns an id of the present time.
+func NewID() (id ID) {
 	binary.BigEndian.PutUint32(id[:], uint32(time.Now().Unix()))
 	_, _ = rand.Read(id[4:]) // it cannot fail
 	return id
@@ -79,10 +80,11 @@ type Place struct {
 	maxTokens int
 	stages    int
 	Resumes   uint8
+	ticketed  bool              // its id is that of a ticket
 	digest    [sha256.Size]byte // of the request and the tokens
 
-	// issued stands in for the present time until a new token, once resumes can count no further.
-	// A chain of resumes would otherwise stay fresh for ever.
+	// issued stands in for the present time until a new token, once resumes can count no further or
+	// a billed cursor has expired. Resumes would otherwise keep it fresh for ever.
 	issued time.Time
 
 	client  string

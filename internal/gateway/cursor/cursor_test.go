@@ -159,3 +159,17 @@ func TestACursorAloneShowsWhoWasGivenItAndWhen(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExpiredCursorIsAReplayAndBuysNoFreshOne(t *testing.T) {
+	g := gatewayWithSecret("ours")
+	g.SignedOnly = true
+	request := issue(g, Window+time.Minute)
+	place, brought, _ := g.Start(&request)
+	if !g.resumes.IsReplay(&place, brought, 0) {
+		t.Error("it is no replay")
+	}
+	_, request = resume(t, g, request)
+	if privileged, _ := resume(t, g, request); privileged {
+		t.Error("a resume with no new token made it fresh")
+	}
+}

@@ -44,7 +44,7 @@ type Request struct {
 
 // Start returns the place where a request starts, and the receipt of the cursor that it brought.
 func (is *Issuer) Start(r *Request) (Place, Receipt, error) {
-	c := Place{ID: newID(), maxTokens: r.MaxTokens, stages: is.Stages, client: r.Client}
+	c := Place{ID: NewID(), maxTokens: r.MaxTokens, stages: is.Stages, client: r.Client}
 	if !r.Resumable && r.Cursor == "" {
 		return c, Receipt{}, nil
 	}
@@ -53,7 +53,7 @@ func (is *Issuer) Start(r *Request) (Place, Receipt, error) {
 	c.digest = sha256.Sum256(fmt.Appendf(nil, "%x %t %q", c.tag, r.IgnoreEndOfText, r.Format))
 	if r.Cursor == "" {
 		if id, ok := is.idFor(r, &c); ok {
-			c.ID = id
+			c.ID, c.ticketed = id, true
 		}
 		return c, Receipt{}, nil
 	}
@@ -65,6 +65,9 @@ func (is *Issuer) Start(r *Request) (Place, Receipt, error) {
 	brought.Signed = err == nil && slices.ContainsFunc(is.signers(), func(signer hash.Hash) bool { return c.signedBy(signer, r.Cursor) })
 	if err == nil && !brought.Signed && is.SignedOnly {
 		err = errors.New("the cursor was not signed by this cluster for this limit on tokens, so the resume cannot be billed")
+	}
+	if is.SignedOnly && brought.expired() {
+		c.issued = brought.Issued
 	}
 	return c, brought, err
 }

@@ -9,7 +9,7 @@ import (
 
 // No load of new requests refuses a signed resume. These limits keep a client from turning
 // one accepted request into endless work by replaying cursors. Past any of them a resume still
-// works, but is admitted like a new request.
+// works, but is admitted and billed like a new request.
 //
 // Each new token takes one resume off both counts. So a client that keeps getting further is never
 // refused for so long that its results are gone.
@@ -24,35 +24,69 @@ const (
 	maxResumedIDs = 1 << 17
 )
 
-// Ledger counts the privileged resumes of the last one or two windows.
+// Ledger counts how often each completion has been started again.
 type Ledger struct {
-	current, previous map[ID]resumeCount
-	turnedAt          clock.Time
+	// Tries with a ticket are counted apart, since they are many and must not crowd resumes out.
+	resumes, tries counts
 }
-
-// resumeCount has a completion's resumes, and the most tokens that any of them had seen.
-type resumeCount struct{ resumes, tokens int32 }
 
 // Privileged reports whether a resume counts as work that the cluster has already accepted.
 func (l *Ledger) Privileged(place *Place, brought Receipt, now clock.Time) bool {
-	if !brought.Signed || int(place.Resumes)-place.Tokens > maxResumes || time.Since(brought.Issued).Abs() > brought.window() {
-		return false
-	}
-	if l.current == nil || now-l.turnedAt > Window {
-		l.previous, l.current, l.turnedAt = l.current, map[ID]resumeCount{}, now
-	}
-	return l.countAt(place).resumes < maxResumesHere && len(l.current) < maxResumedIDs
+	return brought.Signed && !l.IsReplay(place, brought, now) && l.resumes.hasRoom()
 }
 
-func (l *Ledger) countAt(place *Place) resumeCount {
-	count := cmp.Or(l.current[place.ID], l.previous[place.ID])
-	gained := max(int32(place.Tokens)-count.tokens, 0)
-	return resumeCount{resumes: max(count.resumes-gained, 0), tokens: count.tokens + gained}
+// IsReplay reports whether a signed resume, or a try with a ticket, is past its limits.
+func (l *Ledger) IsReplay(place *Place, brought Receipt, now clock.Time) bool {
+	l.resumes.age(now)
+	l.tries.age(now)
+	if !brought.Signed {
+		return place.ticketed && l.tries.at(place).starts >= maxResumesHere
+	}
+	return brought.expired() || int(place.Resumes)-place.Tokens > maxResumes || l.resumes.at(place).starts >= maxResumesHere
 }
 
 // Add counts a privileged resume that was accepted.
-func (l *Ledger) Add(place *Place) {
-	count := l.countAt(place)
-	count.resumes++
-	l.current[place.ID] = count
+func (l *Ledger) Add(place *Place) { l.resumes.add(place) }
+
+// AddTry counts any other request that was accepted, if it has a ticket.
+func (l *Ledger) AddTry(place *Place) {
+	if !place.ticketed {
+		return
+	}
+	if !l.tries.hasRoom() {
+		l.tries.turn()
+	}
+	l.tries.add(place)
+}
+
+// counts cover the last one or two windows.
+type counts struct {
+	current, previous map[ID]count
+	turnedAt          clock.Time
+}
+
+// count has a completion's starts, and the most tokens that any of them had seen.
+type count struct{ starts, tokens int32 }
+
+func (c *counts) age(now clock.Time) {
+	if c.current == nil || now-c.turnedAt > Window {
+		c.turn()
+		c.turnedAt = now
+	}
+}
+
+func (c *counts) turn() { c.previous, c.current = c.current, map[ID]count{} }
+
+func (c *counts) hasRoom() bool { return len(c.current) < maxResumedIDs }
+
+func (c *counts) at(place *Place) count {
+	last := cmp.Or(c.current[place.ID], c.previous[place.ID])
+	gained := max(int32(place.Tokens)-last.tokens, 0)
+	return count{starts: max(last.starts-gained, 0), tokens: last.tokens + gained}
+}
+
+func (c *counts) add(place *Place) {
+	next := c.at(place)
+	next.starts++
+	c.current[place.ID] = next
 }
