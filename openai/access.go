@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/http/bearer"
 )
 
 var errUnknownKey = newError(http.StatusUnauthorized, "invalid_api_key", "the API key is not one of this gateway's")
@@ -52,9 +53,8 @@ func (a *access) identify(r *http.Request) (*account, error) {
 	if a.keyless() {
 		return a.anonymous, nil
 	}
-	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	secret = strings.TrimSpace(secret)
-	if secret == "" || !strings.EqualFold(scheme, "Bearer") {
+	secret := bearer.Token(r.Header)
+	if secret == "" {
 		return nil, newError(http.StatusUnauthorized, "invalid_api_key", "no API key was given; send the header Authorization: Bearer KEY")
 	}
 	digest := Key{Secret: secret}.digest()

@@ -2,6 +2,7 @@ package openai
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -41,7 +42,12 @@ func newAccount(key Key, tally *tally) *account {
 }
 
 // tally stands for a key in what it holds.
-type tally struct{ parsing parsing }
+type tally struct {
+	parsing parsing
+	// listed ends when the key is removed.
+	listed context.Context
+	unlist context.CancelFunc
+}
 
 // counters are shared by the keys of one name, so that they do not fall when a key is replaced.
 type counters struct {
@@ -50,7 +56,11 @@ type counters struct {
 	promptTokens, cachedTokens, tokens atomic.Uint64
 }
 
-func newTally() *tally { return &tally{parsing: newParsing()} }
+func newTally() *tally {
+	t := &tally{parsing: newParsing()}
+	t.listed, t.unlist = context.WithCancel(context.Background())
+	return t
+}
 
 // accounts are found by their key's digest, so the time of a lookup says nothing about any key.
 type accounts map[[sha256.Size]byte]*account
@@ -91,6 +101,11 @@ func (a *access) set(keys []Key, unchanged ...string) {
 	fresh.takeCounters(old)
 	a.earlier.Store(&old)
 	a.accounts.Store(&fresh)
+	for digest, earlier := range old {
+		if fresh[digest] == nil {
+			earlier.unlist()
+		}
+	}
 }
 
 // takeCounters gives each name the counters that it had. A new name gets those of a name that it replaces.

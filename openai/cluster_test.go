@@ -317,6 +317,9 @@ func (f *front) share(key string) *mux.Session {
 	conn := f.dial("")
 	status, err := mux.Upgrade(f.t.Context(), conn, "http://"+f.address, "Bearer "+key)
 	wantSame(f.t, err, nil)
+	if status == http.StatusConflict { // a busy machine made the round trip look long
+		return f.share(key)
+	}
 	if status != http.StatusSwitchingProtocols {
 		return nil
 	}

@@ -64,7 +64,7 @@ func (c *connections) setLimit(limit int) {
 	c.requests.reserve.Resize(part(13))
 	c.pulses.setLimit(min(int(part(2)), maxPulses))
 	c.probes.Resize(part(1))
-	c.sharing.limit.Store(part(1) / 2)
+	c.sharing.sessions.Resize(part(1) / 2)
 }
 
 // limit returns a listener whose requests take turns, unless turns is nil.

@@ -251,7 +251,7 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
 	case account.revoked:
 		return errUnknownKey
 	case path == mux.Path:
-		return s.connections.sharing.serve(w, r)
+		return s.connections.sharing.serve(w, r, account)
 	case path == "/v1/models" || strings.HasPrefix(path, "/v1/models/"):
 		return s.models(w, r)
 	case path == tokenizePath || path == inputTokensPath:

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton/internal/http/mux"
@@ -22,13 +21,13 @@ import (
 const maxSharedTrip = 5 * time.Millisecond
 
 var (
-	errNoSharing = overloaded("the gateway has no room for another shared connection")
+	errNoSharing = overloaded("the gateway has no room for another shared connection of this API key")
 	errTooFar    = newError(http.StatusConflict, "too_far", "a connection is shared only if its round trip is under %v", maxSharedTrip)
 )
 
 type sharing struct {
-	streams     *mux.Listener
-	open, limit atomic.Int64
+	streams  *mux.Listener
+	sessions *pool
 
 	// In a shutdown, the sessions are first retired, and at its deadline cut.
 	retired, cut      context.Context
@@ -36,7 +35,7 @@ type sharing struct {
 }
 
 func newSharing() *sharing {
-	s := &sharing{streams: mux.NewListener()}
+	s := &sharing{streams: mux.NewListener(), sessions: newPool(0)}
 	s.retired, s.retireAll = context.WithCancel(context.Background())
 	s.cut, s.cutAll = context.WithCancel(context.Background())
 	return s
@@ -60,7 +59,7 @@ func isOwnAddress(at netip.Addr, host, ownURL string) bool {
 }
 
 // serve makes a request's connection a shared one, and returns when that ends.
-func (s *sharing) serve(w http.ResponseWriter, r *http.Request) error {
+func (s *sharing) serve(w http.ResponseWriter, r *http.Request, account *account) error {
 	conn := connectionOf(r.Context())
 	socket, isTCP := conn.Conn.Conn.(*net.TCPConn)
 	if r.Header.Get("Upgrade") != mux.Protocol || !isTCP {
@@ -70,10 +69,10 @@ func (s *sharing) serve(w http.ResponseWriter, r *http.Request) error {
 	if _ = conn.socket.Control(func(fd uintptr) { trip = rawio.RoundTrip(fd) }); trip > maxSharedTrip {
 		return errTooFar
 	}
-	defer s.open.Add(-1)
-	if s.open.Add(1) > s.limit.Load() {
+	if !s.sessions.take(account, 1) {
 		return errNoSharing
 	}
+	defer s.sessions.give(account, 1)
 	conn.Pin()
 	if _, _, err := http.NewResponseController(w).Hijack(); err != nil {
 		return err
@@ -81,6 +80,7 @@ func (s *sharing) serve(w http.ResponseWriter, r *http.Request) error {
 	defer conn.Close()
 	_, _ = io.WriteString(socket, mux.Agreement) // a failure ends the session
 	session := s.streams.Serve(socket)
+	defer context.AfterFunc(account.listed, session.Dismiss)()
 	defer context.AfterFunc(s.retired, session.Retire)()
 	defer context.AfterFunc(s.cut, session.Close)()
 	<-session.Done()
@@ -92,7 +92,12 @@ func (s *sharing) shutdown(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, stallLimit)
 	defer cancel()
 	defer s.cutAll()
-	for s.retireAll(); s.open.Load() > 0 && ctx.Err() == nil; {
+	for s.retireAll(); s.anyOpen() && ctx.Err() == nil; {
 		time.Sleep(shutdownPoll)
 	}
+}
+
+func (s *sharing) anyOpen() bool {
+	open, _ := s.sessions.Usage()
+	return open > 0
 }

@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"io"
 	"net/netip"
 	"testing"
 )
@@ -22,4 +23,37 @@ func TestOnlyAGatewaysOwnAddressIsShared(t *testing.T) {
 			t.Errorf("%+v: got %t", test, got)
 		}
 	}
+}
+
+func TestOneKeyCannotHoldEverySharedConnection(t *testing.T) {
+	t.Parallel()
+	const most = 18
+	f := newCluster(t).front(withKeys("greedy", "modest"), func(s *Server) {
+		s.connectionLimit = func() int { return 64 * most }
+		s.connections.setLimit(64 * most)
+	})
+	for range most {
+		f.share("greedy")
+	}
+	if f.share("greedy") != nil || f.share("modest") == nil {
+		t.Error("the greedy key did not leave the last ones to the other")
+	}
+}
+
+func TestARemovedKeysSharedConnectionEndsAfterItsStreams(t *testing.T) {
+	t.Parallel()
+	f := newCluster(t).front(withKeys("old", "kept"))
+	session := f.share("old")
+	running := session.Open()
+	_, _ = io.WriteString(running, "GET /pulse HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	pulse := f.answer(running)
+	wantSame(t, f.SetKeys([]Key{{Secret: "kept"}}), nil)
+	await(t, "the word to open no more", func() bool {
+		late := session.Open()
+		return late == nil || late.Close() != nil
+	})
+	_, err := io.CopyN(io.Discard, pulse.Body, 1000)
+	wantSame(t, err, nil)
+	_ = running.Close()
+	<-session.Done()
 }

@@ -125,3 +125,12 @@ func TestOneKeysLineToBeParsedHoldsUpNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestEverySpellingOfAKeyHasOneShare(t *testing.T) {
+	holder := func(text string) any { return holderOf(http.Header{"Authorization": {text}}) }
+	for _, text := range []string{"bearer a", "Bearer   a", "BEARER \ta\u00a0"} {
+		if holder(text) != holder("Bearer a") || holder(text) == holder("Bearer b") {
+			t.Errorf("%q is another key", text)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/base/shares"
+	"fernhollow.example/baton/internal/http/bearer"
 	"fernhollow.example/baton/internal/http/resume"
 )
 
@@ -19,11 +20,11 @@ const (
 	maxGoodKeys = 1 << 16
 )
 
-// keyDigest stands for a request's Authorization.
+// keyDigest stands for a request's API key.
 type keyDigest [sha256.Size]byte
 
 func holderOf(header http.Header) shares.Holder[keyDigest] {
-	key := header.Get("Authorization")
+	key := bearer.Token(header)
 	return shares.Holder[keyDigest]{Key: sha256.Sum256([]byte(key)), Weight: 1, Alone: key == ""}
 }
 

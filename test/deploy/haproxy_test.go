@@ -148,4 +148,13 @@ func TestClientsReachOnlyTheAPIAndThePulse(t *testing.T) {
 	if response.StatusCode != http.StatusOK {
 		t.Errorf("/pulse gives %s", response.Status)
 	}
+	for _, path := range []string{"/v1/baton/streams", "/v1/%62aton/streams"} {
+		request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, s.url(s.balancer(), path), nil))
+		request.Header = http.Header{"Authorization": {"Bearer " + apiKey}, "Connection": {"Upgrade"}, "Upgrade": {"baton-streams/1"}}
+		response, err := s.client.Do(request)
+		check(err)
+		if response.Body.Close(); response.StatusCode != http.StatusNotFound {
+			t.Errorf("asking %s for a shared connection gives %s", path, response.Status)
+		}
+	}
 }

@@ -30,6 +30,7 @@ const (
 	// kindCredit lets the other side send size bytes more.
 	kindCredit
 	// kindClose ends a stream in both directions. It gets no answer, and later frames of the stream are ignored.
+	// For stream 0, which never exists, it asks the other side to open no more.
 	kindClose
 )
 
@@ -44,7 +45,7 @@ const (
 	// Data waits while fullQueue bytes are queued for the socket. Other frames never wait,
 	// and a peer that lets them reach maxQueue loses its session.
 	fullQueue, maxQueue = 256 << 10, 1 << 20
-	// backlog is how many streams may wait to be accepted. Further ones are closed.
+	// backlog is how many streams may wait to be accepted. Beyond it, each session may add only one at a time.
 	backlog = 4096
 )
 

@@ -25,6 +25,11 @@ func must(t *testing.T, err error) {
 func sockets(t *testing.T) (near, far *net.TCPConn) {
 	t.Helper()
 	t.Parallel()
+	return socketPair(t)
+}
+
+func socketPair(t *testing.T) (near, far *net.TCPConn) {
+	t.Helper()
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(t, err)
 	defer listener.Close()
@@ -190,20 +195,35 @@ func TestAPeerThatBreaksALimitLosesItsSession(t *testing.T) {
 	}
 }
 
-func TestAPeerThatOnlyOpensStreamsTakesBoundedMemory(t *testing.T) {
-	near, far := sockets(t)
-	listener := NewListener()
-	session := listener.Serve(far)
-	must(t, near.SetDeadline(time.Now().Add(patience)))
-	var err error
-	for id := uint64(1); err == nil; {
-		var frames []byte
-		for ; len(frames) < window; id++ {
-			frames = frame{id, kindClose, 0}.append(frame{id, kindOpen, 0}.append(frames))
+func TestAPeerThatOnlyOpensStreamsTakesBoundedMemoryAndShutsNobodyOut(t *testing.T) {
+	r := newRig(t)
+	near, far := socketPair(t)
+	r.listener.Serve(far)
+	defer r.listener.Close()
+	var frames []byte
+	for id := uint64(1); id <= 3*backlog; id++ {
+		frames = frame{id, kindClose, 0}.append(frame{id, kindOpen, 0}.append(frames))
+	}
+	go func() { _, _ = near.Write(frames) }()
+	awaitWaiting := func(want int) {
+		t.Helper()
+		for began := time.Now(); r.waiting() != want; time.Sleep(time.Millisecond) {
+			if time.Since(began) > patience {
+				t.Fatalf("%d streams wait, not %d", r.waiting(), want)
+			}
 		}
-		_, err = near.Write(frames)
 	}
-	if awaitEnd(t, session); len(listener.waiting) != backlog {
-		t.Errorf("%d streams wait", len(listener.waiting))
+	awaitWaiting(backlog)
+	_, _ = r.client.Open().Write([]byte("!"))
+	awaitWaiting(backlog + 1)
+	_, _ = r.listener.Accept()
+	if second, _ := r.listener.Accept(); second.(*Stream).session != r.server {
+		t.Error("the other session's stream stands behind the flood")
 	}
+}
+
+func (r rig) waiting() int {
+	r.listener.mu.Lock()
+	defer r.listener.mu.Unlock()
+	return r.listener.waiting
 }

@@ -33,6 +33,7 @@ type Session struct {
 	conn     *net.TCPConn
 	socket   syscall.RawConn
 	listener *Listener // nil at the end that opens streams
+	arrivals arrivals
 	wake     chan struct{}
 	done     chan struct{}
 
@@ -52,6 +53,9 @@ func start(conn *net.TCPConn, listener *Listener) *Session {
 	s := &Session{
 		conn: conn, listener: listener, streams: map[uint64]*Stream{},
 		wake: make(chan struct{}, 1), done: make(chan struct{}),
+	}
+	if listener != nil {
+		s.arrivals.emptied.L = &listener.mu
 	}
 	s.socket, _ = conn.SyscallConn() // it fails only for a zero value
 	_ = s.socket.Control(func(fd uintptr) {
@@ -92,6 +96,14 @@ func (s *Session) Retire() {
 	defer s.mu.Unlock()
 	s.retired = true
 	s.flush()
+}
+
+// Dismiss is Retire for the end that accepts streams. It warns the other end, and still takes those that are on their way.
+func (s *Session) Dismiss() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.control(frame{0, kindClose, 0})
+	time.AfterFunc(lingerTime, s.Retire)
 }
 
 // Close ends the session and its streams at once.
@@ -181,6 +193,9 @@ func (s *Session) readFrames() error {
 			return errProtocol
 		}
 		_, _ = in.Discard(len(raw)) // they are in the buffer
+		if f.kind == kindOpen {
+			s.listener.awaitRoom(&s.arrivals)
+		}
 	}
 }
 
@@ -194,6 +209,9 @@ func (s *Session) take(f frame, data []byte, behind bool) bool {
 		return false
 	case f.kind == kindOpen:
 		return s.accept(f.stream)
+	case f.kind == kindClose && f.stream == 0:
+		s.retired = true
+		s.flush()
 	case stream == nil: // we have closed it
 	case f.kind == kindData:
 		return stream.receive(data, behind)
@@ -212,7 +230,7 @@ func (s *Session) accept(id uint64) (allowed bool) {
 		return false
 	}
 	s.opened = id
-	if stream := newStream(s, id); s.hasRoom() && s.listener.offer(stream) {
+	if stream := newStream(s, id); s.hasRoom() && s.listener.offer(&s.arrivals, stream) {
 		s.streams[id] = stream
 	} else {
 		s.control(frame{id, kindClose, 0})
