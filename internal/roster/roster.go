@@ -72,11 +72,11 @@ func (i Info) FirstAnswer() (digest uint64, checked bool) {
 	return digest, err == nil
 }
 
-// Contradicts reports whether two holders of a stage have each given a first answer, and not the same.
-func (i Info) Contradicts(other Info) bool {
+// Contradicts reports whether a holder has a first answer, and a newcomer that was given the same input lacks it.
+func (i Info) Contradicts(newcomer Info) bool {
 	ours, _ := i.FirstAnswer()
-	theirs, _ := other.FirstAnswer()
-	return ours != 0 && theirs != 0 && ours != theirs
+	theirs, checked := newcomer.FirstAnswer()
+	return ours != 0 && checked && ours != theirs
 }
 
 // Build is a short form of Program, for cursors. It is 0 only if there is none.

@@ -95,6 +95,7 @@ const (
 	kindCopyTurn
 	kindTurnSent
 	kindPrecedent
+	kindFindings
 )
 
 var makers = [...]func() Message{
@@ -115,7 +116,7 @@ var makers = [...]func() Message{
 	kindRelayed:   maker[Relayed],
 	kindPassed:    maker[Passed],
 	kindIdleTurns: maker[IdleTurns], kindCopyTurn: maker[CopyTurn], kindTurnSent: maker[TurnSent],
-	kindPrecedent: maker[Precedent],
+	kindPrecedent: maker[Precedent], kindFindings: maker[Findings],
 }
 
 func maker[T any, P interface {

@@ -170,7 +170,7 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Report:
 		o.takeReport(p, m, now)
 	case *wire.Kept, *wire.IdleTurns, *wire.Warning, *wire.Crashed, *wire.Located, *wire.Introductions,
-		*wire.Judged, *wire.Precedent, *wire.CheckDue, *wire.Checked, *wire.Convictions:
+		*wire.Judged, *wire.Precedent, *wire.Findings, *wire.CheckDue, *wire.Checked, *wire.Convictions:
 		o.config.Policy.Heard(p, m, now)
 	case *wire.Ready:
 		o.with(m.Binding, func(b *Binding) { o.takeReady(b, m, now) })

@@ -113,7 +113,8 @@ func (o *Owner) Advise(p *Peer, m wire.Message, now clock.Time) {
 	case *wire.SendCache:
 		o.dropRelaunched()
 		o.send(p, &wire.SendCache{To: m.To, Relaunched: len(o.relaunching) == 0}, now)
-	case *wire.Warning, *wire.Ruling, *wire.Check, *wire.Convictions, *wire.Departed, *wire.Passed, *wire.CopyTurn, *wire.Introductions, *wire.Warm:
+	case *wire.Warning, *wire.Ruling, *wire.Findings, *wire.Check, *wire.Convictions, *wire.Departed, *wire.Passed,
+		*wire.CopyTurn, *wire.Introductions, *wire.Warm:
 		o.send(p, m, now)
 	}
 }

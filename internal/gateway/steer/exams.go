@@ -1,12 +1,12 @@
 package steer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/owner"
-	"fernhollow.example/baton/internal/gateway/vote"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -16,7 +16,7 @@ import (
 // the rest vote. No request waits for any of that.
 
 const (
-	// panelSize is how many machines take an exam, in a fleet of any size.
+	// panelSize is how many holders take an exam, in a fleet of any size. Only a close vote calls for more.
 	panelSize = 5
 	// examTime is enough for the slowest engine that can serve. After it, the answers that have come decide.
 	examTime = time.Minute
@@ -26,7 +26,9 @@ type exam struct {
 	stage    int
 	seed     uint64
 	specimen wire.Specimen // in place of the seed's input, if the sitters replay
-	expected uint64        // a peer's earlier answer to a newcomer's specimen, or 0
+	expected uint64        // a peer's earlier answer to a newcomer's input, or 0
+	earlier  wire.Tally    // the outcome when it was first held, if a newcomer retakes it
+	number   int           // as in wire.FailedExam
 	began    clock.Time
 	sitters  []*sitter
 	hasPanel bool
@@ -40,7 +42,7 @@ type sitter struct {
 	awaited  bool
 	repeated bool // it has been asked again
 	firm     bool // and has given the same answers
-	recalled bool // see recallConvict
+	recalled bool // it was convicted before it was seated
 }
 
 func (t *sitter) votes() bool { return t.conduct.standing != wire.Convicted || t.recalled }
@@ -49,8 +51,8 @@ func (t *sitter) votes() bool { return t.conduct.standing != wire.Convicted || t
 func (s policy) Diverged(b *owner.Binding) {
 	for _, h := range s.fleet.Column(b.Stage()) {
 		p := peerOf(h)
-		if involved := p == b.Peer() || b.Generation().RestsOn(p); involved && !slices.Contains(s.checks.suspects, listingOf(p)) {
-			s.checks.suspects = append(s.checks.suspects, listingOf(p))
+		if involved := p == b.Peer() || b.Generation().RestsOn(p); involved && !slices.Contains(s.checks.due, listingOf(p)) {
+			s.checks.due = append(s.checks.due, listingOf(p))
 		}
 	}
 }
@@ -63,8 +65,10 @@ func (s *Gateway) examine(subject *listing, now clock.Time) {
 		return
 	}
 	e := &exam{stage: subject.Stage, seed: s.config.Random.Uint64(), began: now, sitters: []*sitter{{listing: subject, awaited: true}}}
-	if subject.conduct.replays {
-		e.specimen, e.expected = s.specimenFor(subject)
+	if failed, retakes := s.failedExamFor(subject); retakes {
+		e.number, e.seed, e.specimen, e.earlier, e.expected = failed.Number, failed.Seed, failed.Specimen, failed.Right, failed.Right.Answer
+	} else if subject.conduct.replays {
+		e.specimen, e.expected = s.specimenFor(subject, now)
 	}
 	s.Advise(&subject.peer, e.check(false), now)
 	if subject.conduct.awaitsEntry() { // it would get in with no comparison if its peers were lost meanwhile
@@ -75,14 +79,22 @@ func (s *Gateway) examine(subject *listing, now clock.Time) {
 
 // askPanel gives some peers the input that one holder has computed. So an input that ends an engine ends only one.
 func (s *Gateway) askPanel(e *exam, now clock.Time) {
-	e.began, e.hasPanel = now, true
-	peers := s.fleet.Column(e.stage)
-	start := s.config.Random.IntN(len(peers))
-	for i := 0; i < len(peers) && len(e.sitters) < panelSize; i++ {
-		l := listingOf(peerOf(peers[(start+i)%len(peers)]))
-		if s.maySit(l) && !e.hasMachineOf(l) {
-			e.sitters = append(e.sitters, &sitter{listing: l, awaited: true})
-			s.Advise(&l.peer, e.check(false), now)
+	e.hasPanel = true
+	s.seat(e, s.reserves(e, false), panelSize, now)
+}
+
+// seat asks some of the candidates, until the exam has enough sitters. Further machines come first. Neighbours take
+// the seats that are left, since one process can be wrong on a sound machine.
+func (s *Gateway) seat(e *exam, candidates []*listing, enough int, now clock.Time) {
+	e.began = now
+	start := s.config.Random.IntN(max(len(candidates), 1))
+	for _, neighbours := range []bool{false, true} {
+		for i := 0; i < len(candidates) && len(e.sitters) < enough; i++ {
+			l := candidates[(start+i)%len(candidates)]
+			if e.sitterOf(l) == nil && (neighbours || !e.hasMachineOf(l)) {
+				e.sitters = append(e.sitters, &sitter{listing: l, awaited: true, recalled: l.conduct.standing == wire.Convicted})
+				s.Advise(&l.peer, e.check(false), now)
+			}
 		}
 	}
 }
@@ -91,9 +103,7 @@ func (e *exam) check(again bool) *wire.Check {
 	return &wire.Check{Seed: e.seed, Again: again, Specimen: e.specimen}
 }
 
-func (s *Gateway) maySit(l *listing) bool {
-	return l.conduct.standing == wire.Admitted && s.mayAnswer(l)
-}
+func (s *Gateway) maySit(l *listing) bool { return l.admitted() && s.mayAnswer(l) }
 
 func (s *Gateway) mayAnswer(l *listing) bool {
 	return l.Verdict < health.Unreachable && !s.health.Stuck(&l.Holder)
@@ -101,22 +111,35 @@ func (s *Gateway) mayAnswer(l *listing) bool {
 
 func (s *Gateway) stillSits(t *sitter) bool { return t.votes() && s.mayAnswer(t.listing) }
 
-// hasMachineOf leaves out a newcomer, whose only peers may be on its own machine.
-func (e *exam) hasMachineOf(l *listing) bool {
-	return slices.ContainsFunc(e.sitters, func(t *sitter) bool { return t.Together(&l.Holder) && !t.conduct.awaitsEntry() })
+func (s *Gateway) waitsFor(e *exam, t *sitter, now clock.Time) bool {
+	return t.awaited && s.stillSits(t) && now-e.began < examTime
 }
 
-func (e *exam) awaited(l *listing) *sitter {
+func (e *exam) hasMachineOf(l *listing) bool {
+	return slices.ContainsFunc(e.sitters, func(t *sitter) bool { return t.Host == l.Host })
+}
+
+func (e *exam) sitterOf(l *listing) *sitter {
 	for _, t := range e.sitters {
-		if t.listing == l && t.awaited {
+		if t.listing == l {
 			return t
 		}
 	}
 	return nil
 }
 
+func (e *exam) awaited(l *listing) *sitter {
+	if t := e.sitterOf(l); t != nil && t.awaited {
+		return t
+	}
+	return nil
+}
+
 func (s *Gateway) takeChecked(l *listing, m *wire.Checked, now clock.Time) {
-	i := slices.IndexFunc(s.checks.exams, func(e *exam) bool { return e.seed == m.Seed && e.awaited(l) != nil })
+	i := slices.IndexFunc(s.checks.exams, func(e *exam) bool {
+		t := e.awaited(l)
+		return e.seed == m.Seed && t != nil && t.repeated == m.Again
+	})
 	if i < 0 {
 		return
 	}
@@ -146,10 +169,10 @@ func differ(a, b uint64) bool { return a != 0 && b != 0 && a != b }
 // advance takes an exam as far as its answers allow.
 func (s *Gateway) advance(e *exam, now clock.Time) {
 	waits := func() bool {
-		return now-e.began < examTime && slices.ContainsFunc(e.sitters, func(t *sitter) bool { return t.awaited && s.stillSits(t) })
+		return slices.ContainsFunc(e.sitters, func(t *sitter) bool { return s.waitsFor(e, t, now) })
 	}
 	answered := slices.DeleteFunc(slices.Clone(e.sitters), func(t *sitter) bool { return t.answer == 0 })
-	disputed := slices.ContainsFunc(answered, func(t *sitter) bool { return t.answer != answered[0].answer })
+	disputed := slices.ContainsFunc(answered, func(t *sitter) bool { return t.answer != cmp.Or(e.earlier.Answer, answered[0].answer) })
 	// A machine that no other bears out can be compared only with itself.
 	alone := !slices.ContainsFunc(answered, func(t *sitter) bool { return t.Host != answered[0].Host })
 	closed := !waits() || e.late(now)
@@ -168,7 +191,7 @@ func (s *Gateway) advance(e *exam, now clock.Time) {
 		}
 	}
 	if disputed {
-		s.countExam(e, !waits(), now)
+		s.settle(e, now)
 	}
 	s.judgeEntry(e, !waits() || e.late(now), now)
 	s.tellPasses(e, now)
@@ -179,30 +202,3 @@ func (s *Gateway) advance(e *exam, now clock.Time) {
 
 // late reports whether those that have yet to give any answer are slow, and so have no vote.
 func (e *exam) late(now clock.Time) bool { return now-e.began > wire.LongCall }
-
-// countExam convicts those that are outvoted. Only a tie waits until the exam is over, since a slow peer may break it.
-func (s *Gateway) countExam(e *exam, over bool, now clock.Time) {
-	var ballots []vote.Ballot
-	voters := 0
-	for _, t := range e.sitters {
-		if t.votes() && t.firm {
-			ballots = append(ballots, t.ballot(t.answer))
-		}
-		if t.votes() && (t.answer != 0 || t.awaited && !e.late(now)) {
-			voters++
-		}
-	}
-	right, votes := vote.Count(ballots)
-	if !over && 2*votes <= voters {
-		return
-	}
-	if tied := len(ballots) > 1 && 2*votes <= len(ballots); tied && (s.recallConvict(e, now) || s.missesVoter(e, now)) {
-		return
-	}
-	for _, t := range e.sitters {
-		// One machine's word is not enough against a holder that had no chance to repeat its own.
-		if differ(t.answer, right) && (t.firm || votes > 1) {
-			s.convict(t.listing, now)
-		}
-	}
-}

@@ -1,6 +1,8 @@
 package steer
 
 import (
+	"slices"
+
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
@@ -21,20 +23,15 @@ func (s *Gateway) tellPasses(e *exam, now clock.Time) {
 	}
 }
 
-// passes reports whether most of those that may vote have given a sitter's answer. One that is alone must have repeated it.
+// passes reports whether a sitter's answer wins, whatever the rest of the panel says. One that is alone must have repeated it.
 func (s *Gateway) passes(e *exam, t *sitter, now clock.Time) bool {
-	voters, votes := 0, 0
-	for _, other := range e.sitters {
-		mayYetAnswer := other.awaited && !e.late(now) && s.stillSits(other)
-		if !other.votes() || other.answer == 0 && !mayYetAnswer {
-			continue
-		}
-		if voters++; other.answer == t.answer {
-			votes++
-		}
+	if t.answer == 0 || !t.admitted() {
+		return false
 	}
-	agreed := 2*votes > voters && (votes > 1 || t.firm)
-	return agreed && t.answer != 0 && t.conduct.standing == wire.Admitted
+	poll := e.poll(func(other *sitter) bool { return other.answer != 0 })
+	unanswered := slices.DeleteFunc(s.coming(e, now), func(l *listing) bool { return e.sitterOf(l).answer != 0 })
+	votes, lead := poll.Lead(machinesOf(unanswered)...)
+	return lead > 0 && (votes > 1 || t.firm) && poll.Winner().Answer == t.answer
 }
 
 func (s *Gateway) tellParting(t *sitter, now clock.Time) {

@@ -12,9 +12,8 @@ import (
 	"fernhollow.example/baton/internal/wire"
 )
 
-// This file gives work only to holders that compute what their peers do. Each has its answer to the same
-// first input in its record, so admitting one waits for no engine. exams.go compares them from then on.
-// Any gateway may decide. The holder keeps the outcome, and tells the others.
+// This file gives work only to holders that compute what their peers do. entry.go admits them, and exams.go compares
+// them from then on. Any gateway may decide. The holder keeps the outcome, and tells the others.
 
 // recountEvery spaces out the votes of a stage whose first answers differ, which may go on for hours.
 const recountEvery = 100 * time.Millisecond
@@ -25,20 +24,20 @@ type conduct struct {
 	replays  bool   // it takes specimens in their place
 	first    uint64 // its first answer, or 0 if it has none that it can repeat
 	told     bool   // it has told its standing
+	retakes  bool   // its first answer is right, but it has yet to pass the exam that a peer failed
 	standing wire.Standing
 	since    clock.Time // as in vote.Ballot
 	// precedent is its latest answer to a specimen that this gateway knows of.
 	precedent wire.Precedent
+	findings  wire.Findings // that it has, or has been sent
 }
 
 type checks struct {
 	inbox     []heard
-	disputed  []bool // by stage: its first answers differ, or a holder is kept out
-	countedAt clock.Time
+	courts    []court // by stage
+	recountAt clock.Time
 	exams     []*exam
-	lostAt    map[int]clock.Time    // by stage: when a voter last left the directory without a drain
-	specimens map[int]wire.Specimen // by stage: the latest
-	suspects  []*listing            // to be examined at once
+	due       []*listing // to be examined at once
 
 	departures departures
 }
@@ -64,7 +63,7 @@ func (s *Gateway) setStanding(l *listing, standing wire.Standing, since, now clo
 	}
 	reason := ""
 	if standing != wire.Admitted {
-		reason, since = fmt.Sprintf("its engine on %s computes other results than it should", l.Host), vote.KeptOut
+		reason, since = fmt.Sprintf("its engine on %s computes other results than it should", l.Host), vote.Newcomer
 	}
 	if standing == wire.KeptOut {
 		reason = fmt.Sprintf("its engine on %s disagrees with its peers, and no majority backs it", l.Host)
@@ -73,29 +72,32 @@ func (s *Gateway) setStanding(l *listing, standing wire.Standing, since, now clo
 		s.config.Logger.Error("not using a stage", "stage", l.Name, "because", reason)
 	}
 	l.conduct.standing, l.conduct.since = standing, since
+	if l.admitted() {
+		s.checks.courts[l.Stage].noteAdmitted(l)
+	}
 	s.health.Bar(&l.Holder, reason, now)
 	s.tickBy(s.tickedAt+lateTickEvery, now)
 }
 
 // miscomputes reports whether the holder has lost a vote.
-func (c conduct) miscomputes() bool {
+func (c *conduct) miscomputes() bool {
 	return c.standing == wire.KeptOut || c.standing == wire.Convicted
 }
 
-func (c conduct) votes() bool { return c.checked && c.standing != wire.Convicted }
+func (l *listing) admitted() bool { return l.conduct.standing == wire.Admitted }
 
-// findDisputes is for when the listed holders have changed.
-func (s *Gateway) findDisputes() {
-	c := &s.checks
-	c.disputed, c.countedAt = make([]bool, s.config.Spec.Stages), 0
-	before := make([]*listing, len(c.disputed))
-	for _, l := range s.view.listed {
-		if !l.conduct.votes() {
-			continue
-		}
-		differs := before[l.Stage] != nil && before[l.Stage].conduct.first != l.conduct.first
-		c.disputed[l.Stage] = c.disputed[l.Stage] || differs || l.conduct.standing == wire.KeptOut
-		before[l.Stage] = l
+// untold reports whether the holder may yet tell of a standing.
+func (l *listing) untold() bool {
+	return (l.conduct.checked || l.conduct.replays) && !l.conduct.told && l.Verdict != health.Gone
+}
+
+// reopen has a stage's vote counted at the next Tick.
+func (c *checks) reopen(stage int) { c.courts[stage].open, c.recountAt = true, 0 }
+
+// reopenAll is for when the listed holders have changed.
+func (c *checks) reopenAll() {
+	for stage := range c.courts {
+		c.reopen(stage)
 	}
 }
 
@@ -110,24 +112,31 @@ func (s *Gateway) tendChecks(now clock.Time) {
 			s.takeConvictions(m.Makers, now)
 		case *wire.Precedent:
 			s.takePrecedent(news.from, m)
+		case *wire.Findings:
+			c.takeFindings(news.from, m)
 		case *wire.CheckDue:
-			s.takeCheckDue(news.from, m, now)
+			c.keepSpecimen(news.from.Stage, m.Specimen)
+			c.due = append(c.due, news.from)
 		case *wire.Checked:
 			s.takeChecked(news.from, m, now)
 		}
 	}
-	for _, l := range c.suspects {
+	if now >= c.recountAt {
+		s.reviewVotes(now)
+	}
+	for _, l := range c.due {
 		s.examine(l, now)
 	}
-	c.inbox, c.suspects = nil, nil
+	c.inbox, c.due = nil, nil
 	s.sweepDeparted(now)
-	if now-c.countedAt < recountEvery {
-		return
-	}
-	c.countedAt = now
-	for stage, disputed := range c.disputed {
-		if disputed {
-			s.countFirstAnswers(stage, now)
+}
+
+func (s *Gateway) reviewVotes(now clock.Time) {
+	c := &s.checks
+	c.recountAt = now + recountEvery
+	for stage := range c.courts {
+		if c.courts[stage].open {
+			s.recount(stage, now)
 		}
 	}
 	for _, e := range slices.Clone(c.exams) { // one that is waited for may have fallen silent
@@ -150,68 +159,13 @@ func (s *Gateway) takeJudged(l *listing, m *wire.Judged, now clock.Time) {
 		}
 	}
 	s.setStanding(l, m.Standing, now-m.For, now)
-	disputed := &s.checks.disputed[l.Stage]
+	s.checks.reopen(l.Stage)
 	switch {
 	case m.Standing == wire.Convicted: // the gateway that found out may not live to tell all
 		s.tellConvictions(l.Stage, now)
 	case s.Convicted().HasAny(l.peer.Maker()):
 		s.setStanding(l, wire.Convicted, 0, now)
-	case l.conduct.replays:
-		s.admitIfNoSpecimen(l, now)
-	case m.Standing == wire.KeptOut || *disputed:
-		*disputed, s.checks.countedAt = true, 0
-	case m.Standing == wire.Unjudged:
-		s.rule(l, wire.Admitted, now)
 	}
-}
-
-// countFirstAnswers holds a stage's vote. A silent holder may be dead, or only cut off from this gateway.
-// So there is no outcome for as long as that would hang on its answer, which is until its lease ends.
-func (s *Gateway) countFirstAnswers(stage int, now clock.Time) {
-	var present []*listing
-	var all, ofPresent []vote.Ballot
-	for _, h := range s.fleet.Column(stage) {
-		l := listingOf(peerOf(h))
-		answers := l.conduct.told && (l.Verdict < health.Unreachable || l.expected(now))
-		if !l.conduct.votes() || l.Verdict == health.Gone {
-			continue
-		}
-		if answers {
-			present = append(present, l)
-		}
-		if l.conduct.first == 0 || s.contradictsPredecessor(l) {
-			continue
-		}
-		if all = append(all, l.ballot(l.conduct.first)); answers {
-			ofPresent = append(ofPresent, l.ballot(l.conduct.first))
-		}
-	}
-	right, _ := vote.Count(all)
-	if among, _ := vote.Count(ofPresent); among != right {
-		return
-	}
-	agrees := func(l *listing) bool { return len(all) == 0 || right != 0 && l.conduct.first == right }
-	// The losers go first, so that a gateway which hears of a winner has heard of them.
-	for _, l := range present {
-		switch c := l.conduct; {
-		case agrees(l):
-		case c.standing == wire.Unjudged:
-			s.rule(l, wire.KeptOut, now)
-		case c.standing == wire.Admitted && c.first != 0:
-			s.convict(l, now)
-		}
-	}
-	for _, l := range present {
-		if agrees(l) && l.conduct.standing < wire.Admitted {
-			s.rule(l, wire.Admitted, now)
-		}
-	}
-}
-
-// contradictsPredecessor reports whether a holder is about to be refused the name that it came to take over.
-func (s *Gateway) contradictsPredecessor(l *listing) bool {
-	holder := s.view.byName[roster.PublicName(l.Name)]
-	return holder != nil && holder.info.Contradicts(l.info)
 }
 
 func (l *listing) ballot(answer uint64) vote.Ballot {

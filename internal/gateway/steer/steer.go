@@ -125,6 +125,7 @@ func New(config Config) *Gateway {
 		questions: questions{budget.New(askBurst, askEvery), make([]stageQuestions, config.Spec.Stages)},
 	}
 	s.fleet.NoZoneReserve, s.fleet.ByName = config.NoZoneReserve, config.ByName
+	s.checks.courts = make([]court, config.Spec.Stages)
 	s.scope, s.Relay = newScope(config.CellSize, config.Spec.Stages), relay.New(cell{s})
 	s.Owner = owner.New(owner.Config{
 		Spec: config.Spec, Policy: policy{s}, Random: config.Random, ClockStart: config.ClockStart, Audit: config.Audit, Logger: config.Logger,

@@ -142,8 +142,8 @@ func (s *Gateway) settleView(now clock.Time) {
 	v.listed = slices.DeleteFunc(v.listed, func(l *listing) bool {
 		l.Delisted = l.names == 0
 		if l.Delisted {
-			l.Verdict = health.Gone
 			s.checks.noteDelisted(l, now)
+			l.Verdict = health.Gone
 			delete(v.byInstance, l.Instance)
 			v.noteVacancy(l)
 			s.Forget(&l.peer, "its lease ended")
@@ -160,7 +160,7 @@ func (s *Gateway) settleView(now clock.Time) {
 	rank, gateways := s.colleagues()
 	s.fleet.Divided = s.scope.Count() > 1
 	s.fleet.Set(holders, s.health.Machines(), rank, gateways)
-	s.findDisputes()
+	s.checks.reopenAll()
 	s.viewChanged(now)
 	s.tickBy(now, now)
 }

@@ -272,6 +272,8 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.relayWarning(m, s, now)
 	case *wire.Ruling:
 		return h.takeRuling(m, now)
+	case *wire.Findings:
+		h.takeFindings(m)
 	case *wire.Check:
 		h.takeCheck(s, m, now)
 	case *wire.Passed:

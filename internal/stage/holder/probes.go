@@ -61,13 +61,22 @@ func (h *Holder) askForCheck(now clock.Time) {
 }
 
 func (h *Holder) checkDueAt() clock.Time {
-	if h.awaitsReplay() {
-		return h.probes.dueAt
-	}
-	if h.judgement.standing != wire.Admitted || h.config.Sample.Answer == 0 || h.config.Spec.Inexact {
+	if !h.wantsChecks() {
 		return clock.Never
 	}
 	return h.probes.dueAt
+}
+
+// wantsChecks reports whether the holder asks for checks: to be admitted, or to stay so.
+func (h *Holder) wantsChecks() bool {
+	switch j := &h.judgement; {
+	case h.config.Sample == nil || h.config.Spec.Inexact || j.standing == wire.Convicted:
+		return false
+	case j.standing == wire.Admitted:
+		return h.config.Sample.Answer != 0 || h.probes.latest.Exists()
+	default:
+		return len(h.owners) > 0 && (h.replays() || j.findings.Exam.Number > 0)
+	}
 }
 
 // putOffCheck leaves half of the share for the checks that peers and divergences start.

@@ -21,14 +21,6 @@ type specimens struct {
 
 func (h *Holder) replays() bool { return h.config.Sample != nil && h.config.Sample.Replays }
 
-// awaitsReplay reports whether the holder asks for checks on specimens: its own, or a peer's until it is admitted.
-func (h *Holder) awaitsReplay() bool {
-	if standing := h.judgement.standing; standing != wire.Admitted {
-		return standing < wire.Admitted && h.replays() && len(h.owners) > 0
-	}
-	return h.probes.latest.Exists()
-}
-
 // takeSpecimen keeps the start of a request from a call that has worked, if the next check needs one.
 func (h *Holder) takeSpecimen(job *Job, now clock.Time) {
 	p := &h.probes

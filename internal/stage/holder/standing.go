@@ -21,6 +21,7 @@ var ErrMiscomputes = errors.New("the engine computes other results than its peer
 type judgement struct {
 	standing   wire.Standing
 	admittedAt clock.Time
+	findings   wire.Findings
 	instances  wire.Makers // that this process has been
 	convicted  wire.Makers
 	departed   wire.Makers
@@ -46,6 +47,7 @@ func (h *Holder) tellStanding(o *owner, now clock.Time) {
 		h.coder.Send(o.link, h.probes.precedent())
 	}
 	if h.config.Sample != nil {
+		h.coder.Send(o.link, &h.judgement.findings)
 		h.coder.Send(o.link, h.judged(now))
 	}
 }
@@ -60,6 +62,13 @@ func (h *Holder) takeRuling(m *wire.Ruling, now clock.Time) error {
 	}
 	h.setStanding(m.Standing, now)
 	return nil
+}
+
+func (h *Holder) takeFindings(m *wire.Findings) {
+	if more := h.judgement.findings.With(*m); more != h.judgement.findings {
+		h.judgement.findings = more
+		h.tellOwners(&more, nil)
+	}
 }
 
 func (h *Holder) setStanding(standing wire.Standing, now clock.Time) {

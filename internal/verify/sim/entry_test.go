@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -103,12 +102,13 @@ func TestSilentPeersLetNoWrongNewcomerIn(t *testing.T) {
 	}
 }
 
-func TestKnownAGatewayThatHasHeardNoPeerLetsAWrongNewcomerIn(t *testing.T) {
+func TestAGatewayThatHasHeardNoPeerLetsNoWrongNewcomerIn(t *testing.T) {
 	s := newWithWrongNewcomer(t, func(s *script, sound *process) {
 		s.crash(s.gateway(), betweenTurns, false, false)
 		s.after(4*time.Second, s.block(sound, s.startGateway(1)))
 	})
-	known.Fails(t, "silent-peers-admit-newcomer", atMost("wrong answers", s.wrongAnswers(), 0))
+	wrong := s.wrongAnswers()
+	s.expect(wrong == 0, "measured: %d answers were wrong", wrong)
 }
 
 func TestSilentPeersDelayNoSoundNewcomer(t *testing.T) {
@@ -125,19 +125,26 @@ func TestSilentPeersDelayNoSoundNewcomer(t *testing.T) {
 	s.expect(admitted, "it has yet to be admitted")
 }
 
-// Its peer computes wrongly, and had nobody to be compared with.
+// Its peer computes wrongly, and had nobody to be compared with. One that dies unheard may only be paused, so that takes a minute more.
 func TestAPeerThatHasGoneKeepsNoNewcomerOut(t *testing.T) {
-	s := newChecked(t, 1, replaying)
-	flawed := s.processes[0]
-	s.spoil(flawed, 1)
-	s.request(20, 10)
-	s.runFor(time.Second)
-	s.block(flawed, s.gateway())
-	s.startStage(9, 0, "", false)
-	s.runFor(3 * time.Second)
-	s.crash(flawed, betweenTurns, false, false)
-	s.runFor(5 * time.Second)
-	c := s.newClient(0, 10, 5)
-	s.runFor(500 * time.Millisecond)
-	s.expect(c.done && c.err == nil && slices.Equal(c.request.Seen, c.want), "a request got %v and error %v, want %v", c.request.Seen, c.err, c.want)
+	for _, heard := range []bool{true, false} {
+		s := newChecked(t, 1, replaying)
+		flawed := s.processes[0]
+		s.spoil(flawed, 1)
+		s.request(20, 10)
+		s.runFor(time.Second)
+		heal := s.block(flawed, s.gateway())
+		s.startStage(9, 0, "", false)
+		s.runFor(3 * time.Second)
+		s.crash(flawed, betweenTurns, false, false)
+		if heard {
+			heal()
+		} else {
+			s.runFor(time.Minute)
+		}
+		s.runFor(5 * time.Second)
+		c := s.newClient(0, 10, 5)
+		s.runFor(500 * time.Millisecond)
+		s.expect(c.done && c.err == nil && slices.Equal(c.request.Seen, c.want), "a request got %v and error %v, want %v", c.request.Seen, c.err, c.want)
+	}
 }

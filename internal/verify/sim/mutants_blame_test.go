@@ -77,19 +77,38 @@ var blameMutants = []policyMutant{
 
 var checksMutants = []policyMutant{
 	{"first answers", "TestANewcomerThatComputesWronglyGetsNoWork", []patch{
-		{"gateway/steer/standings.go", "m.Standing == wire.KeptOut || *disputed:", "false:"},
+		{"gateway/steer/entry.go", "return c.first != first.Answer", "return c.first != first.Answer && c.standing == wire.Admitted"},
 	}},
 	{"a loser needs backing", "TestAMachineThatWasKeptOutDoesNotWinByBeingLeftAlone", []patch{
-		{"gateway/vote/vote.go", "best.since == KeptOut &&", "false &&"},
+		{"gateway/steer/entry.go", "append(poll.Earlier, f.First)", "append(poll.Earlier, f.First)[:0]"},
+	}},
+	{"stages keep the findings", "TestNoKillOrRestartOverturnsARuling", []patch{
+		{"stage/holder/standing.go", "h.coder.Send(o.link, &h.judgement.findings)", ""},
+	}},
+	{"gateways keep the findings", "TestNoKillOrRestartOverturnsARuling", []patch{
+		{"gateway/steer/findings.go", "c.findings.Contested && undrained", "false && undrained"},
+	}},
+	{"a drain ends the findings", "TestADrainOfEveryProcessMakesWayForOtherWeights", []patch{
+		{"gateway/steer/findings.go", "court.drained = l.Leaving", ""},
+	}},
+	{"newcomers retake a failed exam", "TestNoKillOrRestartOverturnsARuling", []patch{
+		{"gateway/steer/entry.go", "failed.Number > 0 &&", "false &&"},
+	}},
+	{"neighbours fill a panel", "TestAWrongProcessIsOutvotedByItsNeighbours", []patch{
+		{"gateway/steer/exams.go", "(neighbours || ", "(neighbours && enough > panelSize || "},
+	}},
+	{"older peers are heard first", "TestAGatewayThatHasHeardNoPeerLetsNoWrongNewcomerIn", []patch{
+		{"gateway/steer/specimens.go", "&& peer.untold()", "&& false"},
 	}},
 	{"a silent holder's first answer", "TestASilentMachineLetsNoWrongNewcomerIn", []patch{
-		{"gateway/steer/standings.go", "l.Verdict == health.Gone {", "!answers {"},
+		{"gateway/steer/entry.go", "(stage, alive, present)", "(stage, present, present)"},
+		{"gateway/steer/entry.go", "s.knownFindings(stage)", "s.knownFindings(stage)[:0]"},
 	}},
 	{"a newcomer's peers are asked at once", "TestAPeerThatIsLostDuringANewcomersCheckStillKeepsItOut", []patch{
 		{"gateway/steer/exams.go", "if subject.conduct.awaitsEntry() {", "if false {"},
 	}},
 	{"a silent peer's earlier answer", "TestSilentPeersLetNoWrongNewcomerIn", []patch{
-		{"gateway/steer/specimens.go", " && e.expected == 0", ""},
+		{"gateway/steer/entry.go", " && e.expected == 0", ""},
 	}},
 	{"checks while it runs", "TestAMachineThatGoesWrongIsFoundAndItsStreamsFail", []patch{
 		{"stage/holder/probes.go", "h.coder.Send(o.link, &wire.CheckDue{Specimen: p.latest})", ""},
@@ -101,16 +120,16 @@ var checksMutants = []policyMutant{
 		{"gateway/steer/exams.go", "seed: s.config.Random.Uint64()", "seed: 1"},
 	}},
 	{"a slow peer has no vote", "TestASilentOrSlowPeerDelaysNoVote", []patch{
-		{"gateway/steer/exams.go", "t.awaited && !e.late(now)", "t.awaited"},
+		{"gateway/steer/disputes.go", " && (t.answer != 0 || !e.late(now))", ""},
 	}},
 	{"a tie waits for a silent machine", "TestATieWaitsForAMachineThatIsAway", []patch{
-		{"gateway/steer/ties.go", "l.conduct.standing == wire.Admitted && !slices", "false && l.conduct.standing == wire.Admitted && !slices"},
+		{"gateway/steer/disputes.go", "all := s.column(e.stage)", "all := s.column(e.stage)[:0]"},
 	}},
 	{"a tie waits for a lost machine", "TestATieWaitsForAMachineThatIsAway", []patch{
 		{"gateway/steer/view.go", "s.checks.noteDelisted(l, now)", ""},
 	}},
 	{"a convict breaks a tie", "TestAThirdMachineSettlesATieThatTheSoundOneLost", []patch{
-		{"gateway/steer/exams.go", "s.recallConvict(e, now) || ", ""},
+		{"gateway/steer/disputes.go", "evenIfOut && out", "false && out"},
 	}},
 	{"a departed maker's prefixes end", "TestAWrongPrefixEndsThoughItsMachineWasNeverCaught", []patch{
 		{"gateway/steer/standings.go", "s.sweepDeparted(now)", ""},
