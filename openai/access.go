@@ -7,13 +7,16 @@ import (
 	"net/url"
 	"strings"
 	"sync/atomic"
+
+	"fernhollow.example/baton"
 )
 
 var errUnknownKey = newError(http.StatusUnauthorized, "invalid_api_key", "the API key is not one of this gateway's")
 
 // access decides who may use the server.
 type access struct {
-	accounts atomic.Pointer[accounts]
+	// earlier are the accounts from before the last change.
+	accounts, earlier atomic.Pointer[accounts]
 	// anonymous is everyone, when there are no keys.
 	anonymous *account
 	// revoked is shared by all the keys that have been taken out, and may only finish what they began.
@@ -30,16 +33,19 @@ func newAccess(secrets []string, issued func(cursor, client string) bool) *acces
 		issued:    issued,
 		origins:   http.NewCrossOriginProtection(),
 	}
-	a.accounts.Store(&accounts{})
+	a.accounts.Store(new(accounts))
 	var keys []Key
 	for _, secret := range secrets {
 		keys = append(keys, Key{Secret: secret})
 	}
-	a.set(keys)
+	if len(keys) > 0 {
+		a.set(keys)
+	}
 	return a
 }
 
-func (a *access) keyless() bool { return len(*a.accounts.Load()) == 0 }
+// keyless reports whether there have never been keys. Removing the last one does not open the server.
+func (a *access) keyless() bool { return *a.accounts.Load() == nil }
 
 // identify returns the account of the request's API key.
 func (a *access) identify(r *http.Request) (*account, error) {
@@ -56,11 +62,15 @@ func (a *access) identify(r *http.Request) (*account, error) {
 		return found, nil
 	}
 	// The cursor is the proof that the key was once good, so this works at a gateway that never knew it.
-	former := newAccount(Key{Secret: secret}, a.revoked)
+	// The cursor also has the tier, which no resume can raise.
+	former := newAccount(Key{Secret: secret, Tier: baton.Priority}, a.revoked)
 	if !a.issued(r.Header.Get(cursorHeader), former.client) {
 		return nil, errUnknownKey
 	}
-	former.revoked = true
+	former.revoked, former.unknown = true, true
+	if known := (*a.earlier.Load())[digest]; known != nil {
+		former.name, former.weight, former.counters, former.unknown = known.name, known.weight, known.counters, false
+	}
 	return former, nil
 }
 

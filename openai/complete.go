@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/base/ticket"
 	"fernhollow.example/baton/internal/http/connlimit"
 	"fernhollow.example/baton/internal/http/responses"
 	"fernhollow.example/baton/model"
@@ -69,7 +70,7 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 	s.connections.replies.add(connectionOf(r.Context()))
 	account.accepted.Add(1)
 	account.live.Add(1)
-	s.startMeter(c, account.name)
+	s.startMeter(c, account)
 	defer c.close(account)
 
 	c.reply = newReply(c.request, s.spec.Name, s.gateway.ModelVersion(), c.generation, s.tokenizer)
@@ -164,7 +165,7 @@ func (s *Server) start(c *completion, r *http.Request, account *account, usedRes
 	c.RequestID, c.Cursor = requestID(r), r.Header.Get(cursorHeader)
 	c.Tier = c.tierUnder(account)
 	c.Caller = baton.TraceContext{TraceParent: r.Header.Get("Traceparent"), TraceState: r.Header.Get("Tracestate")}
-	c.Ticket = r.Header.Get("Baton-Ticket")
+	c.Ticket = r.Header.Get(ticket.Header)
 	c.KeepsStartCursor = r.Header.Get(startHeader) == "keep"
 	if c.Resumable || c.Cursor != "" {
 		c.Format = c.format(s.spelling())
@@ -255,7 +256,7 @@ func (c *completion) collect(ctx context.Context, emit func(model.Token, piece))
 	for {
 		finish, last, err := c.advance(math.MaxInt, emit)
 		if err != nil {
-			c.noteEnding(err)
+			c.noteUnsent(err)
 			return "", piece{}, failure(err)
 		}
 		if finish != "" {
@@ -266,6 +267,9 @@ func (c *completion) collect(ctx context.Context, emit func(model.Token, piece))
 		select {
 		case <-c.generation.Ready():
 		case <-ctx.Done():
+			unread, _ := c.generation.Take()
+			c.count += len(unread)
+			c.noteUnsent(ctx.Err())
 			return "", piece{}, ctx.Err()
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 	"unique"
 
@@ -41,6 +40,8 @@ type Report struct {
 	// Torn counts the lines that were cut short, and Dropped those that gateways had no room for.
 	Torn    uint64 `json:"torn_lines"`
 	Dropped uint64 `json:"dropped_lines"`
+	// Skipped has what the folders hold under other names than those of usage files.
+	Skipped []string `json:"skipped_files,omitempty"`
 }
 
 type requestID [12]byte
@@ -69,12 +70,14 @@ type request struct {
 	payer                  unique.Handle[payer]
 	day                    int32
 	prompt, cached, output uint32
-	progress               progress
+	// naming ranks the line that gave the key: the furthest that knew it, and 0 if none did.
+	naming   uint32
+	progress progress
 }
 
 func requestOf(l *line) request {
 	who := unique.Make(payer{l.Key, l.Tier})
-	r := request{who, int32(l.Accepted.Unix() / secondsPerDay), l.PromptTokens, l.CachedTokens, l.OutputTokens, ended}
+	r := request{who, int32(l.Accepted.Unix() / secondsPerDay), l.PromptTokens, l.CachedTokens, l.OutputTokens, 0, ended}
 	switch l.Outcome {
 	case dropped:
 		r.progress, r.output = noRequest, l.Lines
@@ -83,6 +86,9 @@ func requestOf(l *line) request {
 	case openai.Completed:
 		r.progress = completed
 	default:
+	}
+	if !l.KeyUnknown {
+		r.naming = r.output*uint32(completed+1) + uint32(r.progress)
 	}
 	return r
 }
@@ -100,6 +106,9 @@ var tierRanks = map[string]int{"batch": -1, "priority": 1}
 func merge(further, other request) request {
 	if other.isPast(further) {
 		further, other = other, further
+	}
+	if other.naming > further.naming {
+		further.payer, further.naming = unique.Make(payer{other.payer.Value().key, further.payer.Value().tier}), other.naming
 	}
 	if other.output == 0 {
 		return further
@@ -142,32 +151,62 @@ func (l *ledger) empty() bool {
 
 // Sum reads files and folders. It fails for a line that is neither a record nor the start of one.
 func Sum(ctx context.Context, paths []string) (Report, error) {
-	found := finder{visited: map[string]bool{}}
-	for _, path := range paths {
-		if err := found.add(path); err != nil {
+	var all ledger
+	readings := map[string]*reading{}
+	// A file may be renamed or packed between the listing and the reading, so the sum ends with a listing that has nothing new.
+	for {
+		found := finder{visited: map[string]bool{}}
+		for _, path := range paths {
+			if err := found.add(path); err != nil {
+				return Report{}, err
+			}
+		}
+		known := len(readings)
+		if err := all.readNew(ctx, found.files, readings); err != nil {
 			return Report{}, err
 		}
+		if len(readings) > known {
+			continue
+		}
+		if all.empty() {
+			return Report{}, fmt.Errorf("found no usage record in %s", strings.Join(paths, ", "))
+		}
+		report := all.sum()
+		report.Skipped = found.skipped
+		for _, r := range readings {
+			report.Torn += uint64(r.torn)
+		}
+		return report, nil
 	}
-	var all ledger
-	var torn atomic.Uint64
-	reading, ctx := errgroup.WithContext(ctx)
-	reading.SetLimit(runtime.GOMAXPROCS(0))
-	for _, path := range found.files {
-		reading.Go(func() error {
-			count, err := readFile(ctx, path, all.add)
-			torn.Add(uint64(count))
-			return err
+}
+
+// reading is how the reading of one file ended.
+type reading struct {
+	torn int
+	err  error
+}
+
+// readNew reads the files that have no reading yet. One that was missing is an error only if it is listed again.
+func (l *ledger) readNew(ctx context.Context, files []string, readings map[string]*reading) error {
+	for _, path := range files {
+		if r := readings[path]; r != nil && r.err != nil {
+			return r.err
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, path := range files {
+		if readings[path] != nil {
+			continue
+		}
+		r := &reading{}
+		readings[path] = r
+		group.Go(func() error {
+			r.torn, r.err = readFile(ctx, path, l.add)
+			return ignoreAbsence(r.err)
 		})
 	}
-	if err := reading.Wait(); err != nil {
-		return Report{}, err
-	}
-	if all.empty() {
-		return Report{}, fmt.Errorf("found no usage record in %s", strings.Join(paths, ", "))
-	}
-	report := all.sum()
-	report.Torn = torn.Load()
-	return report, nil
+	return group.Wait()
 }
 
 func (l *ledger) sum() Report {

@@ -67,11 +67,16 @@ func TestTheSampleHasOneSumHoweverItWasCopied(t *testing.T) {
 		"newer.jsonl":      strings.ReplaceAll(text, "}\n", `,"region":"eu"}`+"\n"),
 		"usage-1.jsonl.1":  text + strings.Repeat("\x00", 1<<17),
 		"usage-1.jsonl.gz": packed.String(),
+		"january.jsonl.gz": packed.String(),
+		"JANUARY.JSONL.GZ": packed.String(),
+		"may.jsonl.gz.1":   packed.String(),
 	} {
 		root := folderWith(t, "notes.txt", "not for the sum")
 		must(t, os.Symlink(folderWith(t, name, content), filepath.Join(root, "link")))
 		must(t, os.Symlink(root, filepath.Join(root, "loop")))
-		if got := sumOf(t, root); !reflect.DeepEqual(got, sampleSum) {
+		want := sampleSum
+		want.Skipped = []string{filepath.Join(root, "notes.txt")}
+		if got := sumOf(t, root); !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: %+v", name, got)
 		}
 	}
@@ -142,6 +147,18 @@ func TestAReplayIsNotBilledAsCached(t *testing.T) {
 		}
 		if got := all.sum().Rows[0]; got.CachedTokens != 64 || got.OutputTokens != 10 {
 			t.Errorf("in the order %v, got %+v", order, got)
+		}
+	}
+}
+
+func TestALineThatKnewItsKeyNamesThePayer(t *testing.T) {
+	first := line{V: version, ID: strings.Repeat("ab", 12), Accepted: time.Now(), Key: "alice", Tier: "standard", Outcome: openai.Cut}
+	last := first
+	last.Key, last.KeyUnknown, last.OutputTokens, last.Outcome = "key-08de7007", true, 9, openai.Completed
+	for _, text := range [][]byte{last.appendTo(first.appendTo(nil)), first.appendTo(last.appendTo(nil))} {
+		rows := sumOf(t, folderWith(t, "usage.jsonl", string(text))).Rows
+		if len(rows) != 1 || rows[0].Key != "alice" || rows[0].OutputTokens != 9 {
+			t.Errorf("got %+v", rows)
 		}
 	}
 }
