@@ -176,6 +176,7 @@ type Gateway struct {
 	fingerprint   string
 	cursors       cursor.Issuer
 	hooks         hooks
+	follower      *control.Follower
 	notifier      notifier
 	deliveryWait  atomic.Int64 // a time.Duration
 	frontRefusals atomic.Uint64
@@ -218,6 +219,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	})
 	p.Juror = &node.JurorConfig{Host: p.Config.Host, Zone: p.Config.Zone, Folder: config.Folder}
 	p.Info.Series, p.StartDrain = g.owner.Series(), g.Drain
+	g.follower = g.newFollower()
 	if err := p.Listen(gatewayMachine{g.owner, g}, g.answer); err != nil {
 		return nil, err
 	}
@@ -226,6 +228,8 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		g.hooks.finish()
 		p.Finish()
 	})
+	g.recallControls()
+	go g.keepTradingControls()
 	starting, started := context.WithCancel(ctx)
 	defer started()
 	go g.hostGuests(starting)
@@ -234,6 +238,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		return nil, err
 	}
 	g.awaitStages(ctx)
+	g.started.Store(true)
 	go g.publishOpinions()
 	return g, nil
 }

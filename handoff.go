@@ -41,6 +41,10 @@ type departure struct {
 	sentOn map[place]bool
 	// arriving counts the calls of ExpectResume that are not over.
 	arriving atomic.Int32
+	// replying counts those of BeginReply.
+	replying atomic.Int32
+	// started says that requests may have come, so that a load balancer may depend on the gateway.
+	started atomic.Bool
 	// openGateways are the gateways that are not draining, by name.
 	openGateways map[string]openGateway
 	viewed       bool
@@ -63,17 +67,28 @@ type openGateway struct {
 // and so do those that come back, since their clients have found nowhere better. Other gateways'
 // streams may resume here only if all of those are draining or gone, or at their second try.
 func (g *Gateway) Drain() {
-	early, latest := false, clock.Now()+g.config.BalancerDelay
+	early := false
 	g.process.Node.Inspect(func(now clock.Time) { early = g.successorsAreNew(now) })
-	if !early {
+	if early {
+		go g.onceSuccessorsAreKnown(g.drain)
+	} else {
 		g.drain()
-		return
 	}
-	go func() {
-		if n := g.process.Node; n.Until(n.Context(), func(now clock.Time) bool { return now >= latest || !g.successorsAreNew(now) }) {
-			g.drain()
-		}
-	}()
+}
+
+// onceSuccessorsAreKnown calls refuse when a load balancer has had the time to find another gateway.
+func (g *Gateway) onceSuccessorsAreKnown(refuse func()) {
+	n, latest := g.process.Node, clock.Now()+g.config.BalancerDelay
+	if n.Until(n.Context(), func(now clock.Time) bool { return now >= latest || !g.successorsAreNew(now) }) {
+		refuse()
+	}
+}
+
+// BeginReply counts a reply as the gateway's work, for drains and cordons, until done is called. A server calls it
+// for each request that it accepts, since a generation may end long before its client has read it.
+func (g *Gateway) BeginReply() (done func()) {
+	g.replying.Add(1)
+	return func() { g.replying.Add(-1) }
 }
 
 // ExpectResume keeps a draining gateway from leaving until done is called. A server calls it while it
@@ -86,7 +101,7 @@ func (g *Gateway) ExpectResume() (done func()) {
 func (g *Gateway) drain() {
 	g.process.Drain(g.beginDrain, func(now clock.Time) bool {
 		g.handOff(now)
-		g.left = g.streams() == 0 && now >= max(g.stayUntil, g.retryBy) && g.arriving.Load() == 0
+		g.left = g.streams() == 0 && now >= max(g.stayUntil, g.retryBy) && g.arriving.Load()+g.replying.Load() == 0
 		return g.left
 	}, nil)
 }

@@ -20,6 +20,7 @@ import (
 	"fernhollow.example/baton/internal/process"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/sys/wholefile"
 )
 
 // This file keeps a gateway's view of the directory in its folder, so that the next one there can start in an outage.
@@ -28,7 +29,7 @@ const saveEvery = 2 * time.Second
 
 type savedView struct {
 	Records  []directory.Record `json:"records"`
-	Controls control.Controls   `json:"controls"`
+	Controls control.Controls   `json:"controls,omitzero"` // only from releases that had no file for them
 	Vacated  []link.Peer        `json:"vacated"`
 }
 
@@ -51,10 +52,10 @@ func (g *Gateway) keepSavingView() {
 	var failing bool
 	for ticks := time.Tick(saveEvery); path != ""; {
 		view := savedView{Records: n.Listed()}
-		n.Inspect(func(clock.Time) { view.Controls, view.Vacated = g.controls, g.owner.Vacated() })
+		n.Inspect(func(clock.Time) { view.Vacated = g.owner.Vacated() })
 		if text, _ := json.Marshal(view); !bytes.Equal(text, saved) { // plain fields cannot fail
 			draft := fmt.Sprintf("%s.%x", path, g.process.Info.Series)
-			err := replaceFile(path, draft, text)
+			err := wholefile.Replace(path, draft, text)
 			if err == nil {
 				saved = text
 			} else if !failing {
@@ -68,18 +69,6 @@ func (g *Gateway) keepSavingView() {
 			return
 		}
 	}
-}
-
-func replaceFile(path, draft string, text []byte) error {
-	file, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(text)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, os.Remove(draft))
-	}
-	return os.Rename(draft, path)
 }
 
 // hostGuests does all that the gateway does for want of a directory, until it stops. starting ends with its start.
@@ -126,12 +115,7 @@ func (g *Gateway) startAsGuest(starting context.Context, view savedView, lease t
 			continue
 		}
 		p.Node.Recall(others)
-		p.Node.Do(func(now clock.Time) {
-			g.owner.RecallVacated(view.Vacated)
-			if view.Controls.Serial > g.controls.Serial { // the directory may have answered meanwhile
-				g.obey(view.Controls, now)
-			}
-		})
+		p.Node.Do(func(clock.Time) { g.owner.RecallVacated(view.Vacated) })
 		if listed := p.Node.Listed(); len(listed) > 0 {
 			g.visit(name, listed[0].Epoch.Incarnation, lease)
 		}

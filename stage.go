@@ -3,12 +3,14 @@ package baton
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"runtime"
 	"time"
 
 	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/operate/control"
 	"fernhollow.example/baton/internal/process"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/stage/holder"
@@ -137,6 +139,9 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	err = p.Listen(s.holder, func(question node.Question) ([]byte, error) {
 		if question.Topic == node.TopicInvitation {
 			return s.acceptInvitation(config, info, question.Argument)
+		}
+		if question.Topic == control.Topic {
+			return json.Marshal(censusAnswer(p, info))
 		}
 		if question.Topic != node.TopicDrain {
 			return nil, fmt.Errorf("a stage knows nothing of %q", question.Topic)

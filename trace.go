@@ -194,8 +194,8 @@ func (g *Gateway) answer(question node.Question) ([]byte, error) {
 		return g.lookUp(question.Argument)
 	case readiness.Topic:
 		return g.objectionTo(question.Argument)
-	case control.TopicWork:
-		return g.workAt(question.Argument)
+	case control.Topic:
+		return g.answerCensus(question.Argument)
 	case node.TopicStatus:
 		if g.config.OnStatus != nil {
 			return g.config.OnStatus()

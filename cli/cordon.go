@@ -6,15 +6,13 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/base/typo"
 	"fernhollow.example/baton/internal/operate/control"
 	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/wire"
 )
-
-const progressInterval = 500 * time.Millisecond
 
 // placeFlags take nothing from the environment, where BATON_HOST and BATON_ZONE describe the caller's own machine.
 type placeFlags struct {
@@ -45,39 +43,46 @@ func (c *cordonCommand) Run(ctx context.Context, stdout io.Writer) error {
 		return err
 	}
 	defer target.close()
-	return c.cordon(ctx, target, stdout)
+	_, err = c.cordon(ctx, target, stdout)
+	return err
 }
 
-// cordon returns once the place has no work.
-func (c *cordonCommand) cordon(ctx context.Context, target *target, stdout io.Writer) error {
+// cordon returns the processes at the place, once it has no work.
+func (c *cordonCommand) cordon(ctx context.Context, target *target, stdout io.Writer) ([]directory.Record, error) {
 	place := c.place()
-	// Nothing is changed by a caller that could not then follow the progress, as with the wrong --tls.
-	if progress, err := control.AskGateways(ctx, target.directory, target.dataPlane, place); err != nil {
-		return err
-	} else if err := needControls(target.report); err != nil {
-		return err
-	} else if progress.Answers == 0 && len(progress.Silent) > 0 {
-		return fmt.Errorf("no gateway answers: %w", progress.Silent[0])
+	if err := needControls(target.report); err != nil {
+		return nil, err
 	}
-	err := control.Update(ctx, target.directory, func(controls *control.Controls) error {
+	// Nothing is changed by a caller that could not then follow the progress, as with the wrong --tls.
+	census, err := target.askAll(ctx, control.Question{Place: place})
+	if err != nil {
+		return nil, err
+	} else if len(census.Gateways)+len(census.There) == 0 && len(census.Silent) > 0 {
+		return nil, fmt.Errorf("no gateway answers: %w", census.Silent[0])
+	}
+	controls, err := control.Update(ctx, target.directory, census.Newest, func(controls *control.Controls) error {
 		if slices.Contains(controls.Cordons, place) {
 			return nil
 		}
-		if err := checkCordon(target.report, place, *controls); err != nil && !c.Force {
+		if err := checkCordon(target.report, census, place, *controls); err != nil && !c.Force {
 			return err
 		}
 		controls.Cordons = append(controls.Cordons, place)
 		return nil
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	fmt.Fprintf(stdout, "%s is cordoned\n", place)
-	return awaitNoWork(ctx, target, place, stdout)
+	if census, err = target.confirm(ctx, control.Question{Place: place, Controls: controls}, stdout); err != nil {
+		return nil, fmt.Errorf("%s stays cordoned, and may still have work: %w", place, err)
+	}
+	_, err = fmt.Fprintf(stdout, "%s has no work\n", place)
+	return census.There, err
 }
 
-func checkCordon(report status.Report, place control.Place, controls control.Controls) error {
-	if len(report.At(place)) == 0 {
+func checkCordon(report status.Report, census control.Census, place control.Place, controls control.Controls) error {
+	if len(report.At(place))+len(census.There) == 0 {
 		return fmt.Errorf("%w; --force cordons it anyway", unknownPlace(report, place))
 	}
 	if last := report.LastAt(place, controls); len(last) > 0 {
@@ -107,34 +112,6 @@ func needControls(report status.Report) error {
 	return nil
 }
 
-// awaitNoWork rides out outages, and says what it waits for whenever that changes.
-func awaitNoWork(ctx context.Context, target *target, place control.Place, stdout io.Writer) error {
-	for said := ""; ; {
-		select {
-		case <-time.After(progressInterval):
-		case <-ctx.Done():
-			return fmt.Errorf("%s stays cordoned, and may still have work: %w", place, ctx.Err())
-		}
-		progress, err := control.AskGateways(ctx, target.directory, target.dataPlane, place)
-		news := fmt.Sprintf("still there: streams %d, standbys %d", progress.Streams, progress.Copies)
-		switch {
-		case err != nil:
-			news = fmt.Sprint("waiting: ", err)
-		case progress.Done():
-			_, err := fmt.Fprintf(stdout, "%s has no work\n", place)
-			return err
-		case len(progress.Silent) > 0:
-			news += fmt.Sprint("; waiting: ", progress.Silent[0])
-		case progress.Open > 0:
-			news += fmt.Sprint("; gateways yet to hear of the cordon: ", progress.Open)
-		}
-		if news != said {
-			fmt.Fprintln(stdout, news)
-		}
-		said = news
-	}
-}
-
 type uncordonCommand struct {
 	placeFlags
 	nodeTargetFlags
@@ -143,27 +120,32 @@ type uncordonCommand struct {
 func (c *uncordonCommand) Validate() error { return c.check() }
 
 func (c *uncordonCommand) Run(ctx context.Context, stdout io.Writer) error {
-	target, err := c.reach(ctx)
+	target, err := c.reachNodes(ctx)
 	if err != nil {
 		return err
 	}
 	defer target.close()
 	place := c.place()
 	there := target.report.At(place)
-	var left []control.Place
-	err = control.Update(ctx, target.directory, func(controls *control.Controls) error {
-		if len(there) == 0 && !slices.Contains(controls.Cordons, place) {
+	census, err := target.askAll(ctx, control.Question{Place: place})
+	if err != nil {
+		return err
+	}
+	controls, err := control.Update(ctx, target.directory, census.Newest, func(controls *control.Controls) error {
+		if len(there)+len(census.There) == 0 && !slices.Contains(controls.Cordons, place) {
 			return fmt.Errorf("%w, and it is not cordoned", unknownPlace(target.report, place))
 		}
-		left = slices.DeleteFunc(controls.Cordons, func(p control.Place) bool { return p == place })
-		controls.Cordons = left
+		controls.Cordons = slices.DeleteFunc(controls.Cordons, func(p control.Place) bool { return p == place })
 		return nil
 	})
 	if err != nil {
 		return err
 	}
+	if _, err := target.confirm(ctx, control.Question{Controls: controls}, io.Discard); err != nil {
+		return fmt.Errorf("the cordon of %s is lifted, but some gateway may still obey it: %w", place, err)
+	}
 	fmt.Fprintf(stdout, "%s is uncordoned\n", place)
-	for _, other := range left {
+	for _, other := range controls.Cordons {
 		if slices.ContainsFunc(there, func(p status.Process) bool { return other.Has(p.Host, p.Zone) }) {
 			fmt.Fprintf(stdout, "%s is still cordoned\n", other)
 		}

@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/roster"
 )
 
 type drainCommand struct {
@@ -36,35 +34,28 @@ func (c *drainCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if c.Name != "" {
 		return baton.Drain(ctx, target.node(), c.Name)
 	}
-	if err := c.cordon(ctx, target, stdout); err != nil {
+	processes, err := c.cordon(ctx, target, stdout)
+	if err != nil {
 		return err
 	}
-	if err := c.drainPlace(ctx, target, stdout); err != nil {
+	if err := drainAll(ctx, target, processes, stdout); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(stdout, "%s is drained, and stays cordoned until \"baton uncordon --%s\"\n", c.place(), c.place())
 	return err
 }
 
-// drainPlace ends every process at the place, side by side.
-func (c *drainCommand) drainPlace(ctx context.Context, target *target, stdout io.Writer) (failures error) {
-	entries, err := target.directory.List(ctx, "")
-	if err != nil {
-		return err
-	}
-	entries = slices.DeleteFunc(entries, func(entry directory.Entry) bool {
-		info, _ := roster.Decode(entry.Record)
-		return !c.place().Has(info.Host, info.Zone)
-	})
+// drainAll ends processes side by side.
+func drainAll(ctx context.Context, target *target, processes []directory.Record, stdout io.Writer) (failures error) {
 	type outcome struct {
 		name string
 		err  error
 	}
 	outcomes := make(chan outcome)
-	for _, entry := range entries {
-		go func() { outcomes <- outcome{entry.Name, baton.DrainHolder(ctx, target.node(), entry.Record)} }()
+	for _, process := range processes {
+		go func() { outcomes <- outcome{process.Name, baton.DrainHolder(ctx, target.node(), process)} }()
 	}
-	for range entries {
+	for range processes {
 		if o := <-outcomes; o.err != nil {
 			failures = errors.Join(failures, o.err)
 		} else {

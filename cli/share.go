@@ -27,19 +27,14 @@ func (c *shareCommand) Validate() error {
 }
 
 func (c *shareCommand) Run(ctx context.Context, stdout io.Writer) error {
-	target, err := c.reach(ctx)
+	target, err := c.reachNodes(ctx)
 	if err != nil {
 		return err
 	}
 	defer target.close()
 	shares := target.report.Controls.Shares
 	if len(c.Shares)+len(c.Clear) > 0 {
-		err = control.Update(ctx, target.directory, func(controls *control.Controls) error {
-			shares = map[string]float64{}
-			maps.Copy(shares, controls.Shares)
-			controls.Shares = shares
-			return c.change(shares, target.report)
-		})
+		shares, err = c.set(ctx, target)
 	}
 	if err != nil {
 		return err
@@ -48,6 +43,27 @@ func (c *shareCommand) Run(ctx context.Context, stdout io.Writer) error {
 		fmt.Fprintf(stdout, "%s=%g%%\n", version, shares[version])
 	}
 	return nil
+}
+
+// set returns all shares, once every gateway has them.
+func (c *shareCommand) set(ctx context.Context, target *target) (map[string]float64, error) {
+	census, err := target.askAll(ctx, control.Question{})
+	if err != nil {
+		return nil, err
+	}
+	controls, err := control.Update(ctx, target.directory, census.Newest, func(controls *control.Controls) error {
+		shares := map[string]float64{}
+		maps.Copy(shares, controls.Shares)
+		controls.Shares = shares
+		return c.change(shares, target.report)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if _, err := target.confirm(ctx, control.Question{Controls: controls}, io.Discard); err != nil {
+		return nil, fmt.Errorf("the shares are stored, but some gateway may still have the old ones: %w", err)
+	}
+	return controls.Shares, nil
 }
 
 func (c *shareCommand) change(shares map[string]float64, report status.Report) error {

@@ -1,7 +1,7 @@
 // Package control has what operators set while a cluster runs: cordons, and the shares of model versions.
 //
-// The directory keeps them as one value. Each gateway follows it, obeys the last that it saw while the
-// directory is away, and puts that back if the directory has lost it. Proxies hear of shares from gateways.
+// The directory keeps them as one value. A gateway obeys and saves the newest value that it has seen: there, in its
+// folder, at another gateway or from a command. It puts that back if the directory has lost it. Proxies hear of shares from gateways.
 package control
 
 import (
@@ -84,28 +84,32 @@ func Read(ctx context.Context, store directory.ControlStore) (Controls, error) {
 }
 
 // Update stores a change, unless that returns an error. It calls change again if another came between.
-func Update(ctx context.Context, store directory.ControlStore, change func(*Controls) error) error {
+// It starts from the known controls if the store has lost them.
+func Update(ctx context.Context, store directory.ControlStore, known Controls, change func(*Controls) error) (Controls, error) {
 	for {
 		old, err := store.Controls(ctx)
 		if err != nil {
-			return err
+			return known, err
 		}
 		controls, err := decode(old)
 		if err != nil {
-			return err
+			return known, err
+		}
+		if known.Serial > controls.Serial {
+			controls, _ = decode(known.encode()) // a copy
 		}
 		if err := change(&controls); err != nil {
-			return err
+			return known, err
 		}
 		controls.Serial = max(controls.Serial+1, time.Now().UnixMilli())
 		value := controls.encode()
 		if len(value) > maxBytes {
-			return fmt.Errorf("cordons and shares would take over %d KiB: remove some first", maxBytes>>10)
+			return known, fmt.Errorf("cordons and shares would take over %d KiB: remove some first", maxBytes>>10)
 		}
 		if swapped, err := store.SwapControls(ctx, old, value); err != nil {
-			return fmt.Errorf("the change may or may not have been stored: %w", err)
+			return known, fmt.Errorf("the change may or may not have been stored: %w", err)
 		} else if swapped {
-			return nil
+			return controls, nil
 		}
 	}
 }

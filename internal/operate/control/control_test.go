@@ -19,6 +19,11 @@ func must(t *testing.T, err error) {
 	}
 }
 
+func update(t *testing.T, store *memory.Directory, change func(*Controls) error) error {
+	_, err := Update(t.Context(), store, Controls{}, change)
+	return err
+}
+
 func cordon(host string) func(*Controls) error {
 	return func(c *Controls) error {
 		c.Cordons = append(c.Cordons, Place{Host: host})
@@ -49,14 +54,14 @@ func TestTheFirstFormatOpens(t *testing.T) {
 
 func TestChangesAtTheSameTimeBothCount(t *testing.T) {
 	store, raced := memory.New(0), false
-	must(t, Update(t.Context(), store, func(c *Controls) error {
+	must(t, update(t, store, func(c *Controls) error {
 		if !raced {
 			raced = true
-			must(t, Update(t.Context(), store, cordon("a")))
+			must(t, update(t, store, cordon("a")))
 		}
 		return cordon("b")(c)
 	}))
-	if err := Update(t.Context(), store, cordon(strings.Repeat("c", maxBytes))); err == nil {
+	if err := update(t, store, cordon(strings.Repeat("c", maxBytes))); err == nil {
 		t.Error("the limit on size is not kept")
 	}
 	if got, err := Read(t.Context(), store); !reflect.DeepEqual(got.Cordons, []Place{{Host: "a"}, {Host: "b"}}) {
@@ -67,12 +72,13 @@ func TestChangesAtTheSameTimeBothCount(t *testing.T) {
 func TestAFollowerPutsBackWhatTheDirectoryLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := memory.New(0)
-		must(t, Update(t.Context(), store, cordon("a")))
+		must(t, update(t, store, cordon("a")))
 		backup, _ := store.Controls(t.Context())
-		must(t, Update(t.Context(), store, cordon("b")))
+		must(t, update(t, store, cordon("b")))
 		latest, _ := store.Controls(t.Context())
 		var lapsed atomic.Bool
-		go Follow(t.Context(), store, slog.New(slog.DiscardHandler), func(c Controls) {
+		follower := Follower{Obey: func(Controls) {}, Logger: slog.New(slog.DiscardHandler)}
+		go follower.Follow(t.Context(), store, func(c Controls) {
 			if !c.Cordoned("b", "") {
 				lapsed.Store(true)
 			}
@@ -87,4 +93,11 @@ func TestAFollowerPutsBackWhatTheDirectoryLost(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAChangeJustAfterAResetKeepsTheEarlierOnes(t *testing.T) {
+	got, err := Update(t.Context(), memory.New(0), Controls{Serial: 7, Cordons: []Place{{Host: "a"}}}, cordon("b"))
+	if err != nil || !got.Cordoned("a", "") || !got.Cordoned("b", "") {
+		t.Errorf("got %v, %v", got.Cordons, err)
+	}
 }

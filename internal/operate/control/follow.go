@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"fernhollow.example/baton/directory"
@@ -12,13 +13,45 @@ import (
 // readEvery leaves time, within a second, for a slow member and for the pulse that tells proxies.
 const readEvery = 400 * time.Millisecond
 
-// Follow calls obey with the newest controls that it has seen, each time that it has read the store, until ctx ends.
-func Follow(ctx context.Context, store directory.ControlStore, logger *slog.Logger, obey func(Controls)) {
-	f := follower{store: store, logger: logger}
+// Follower has the newest controls that a gateway has seen, wherever they came from. It is safe for concurrent use.
+type Follower struct {
+	// Obey gets each newer value, one at a time.
+	Obey   func(Controls)
+	File   *File // may be nil
+	Logger *slog.Logger
+
+	mu     sync.Mutex
+	newest Controls
+}
+
+// Offer obeys and saves controls if they are newer, and returns the newest.
+func (f *Follower) Offer(controls Controls) Controls {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if controls.Serial > f.newest.Serial {
+		f.Logger.Info("the cordons or shares have changed", "cordons", controls.Cordons, "shares", controls.Shares)
+		f.newest = controls
+		f.Obey(controls)
+	}
+	f.File.keep(f.newest)
+	return f.newest
+}
+
+// Follow reads the store until ctx ends, and calls read each time that it has answered.
+func (f *Follower) Follow(ctx context.Context, store directory.ControlStore, read func(newest Controls)) {
+	var unreadable []byte
 	for ticks := time.Tick(readEvery); ; {
 		if value, err := store.Controls(ctx); err == nil {
-			f.take(ctx, value)
-			obey(f.newest)
+			found, err := decode(value)
+			newest := f.Offer(found)
+			switch {
+			case err != nil && !bytes.Equal(value, unreadable):
+				f.Logger.Error("keeping the cordons and shares that were last known", "error", err)
+				unreadable = value
+			case err == nil && found.Serial < newest.Serial:
+				f.putBack(ctx, store, value, newest)
+			}
+			read(newest)
 		}
 		select {
 		case <-ctx.Done():
@@ -28,27 +61,8 @@ func Follow(ctx context.Context, store directory.ControlStore, logger *slog.Logg
 	}
 }
 
-type follower struct {
-	store  directory.ControlStore
-	logger *slog.Logger
-	newest Controls
-	taken  []byte // the last value that needs nothing more
-}
-
-func (f *follower) take(ctx context.Context, value []byte) {
-	if bytes.Equal(value, f.taken) {
-		return
-	}
-	switch found, err := decode(value); {
-	case err != nil:
-		f.logger.Error("keeping the cordons and shares that were last known", "error", err)
-		f.taken = value
-	case found.Serial >= f.newest.Serial:
-		f.logger.Info("the cordons or shares have changed", "cordons", found.Cordons, "shares", found.Shares)
-		f.newest, f.taken = found, value
-	default:
-		if swapped, _ := f.store.SwapControls(ctx, value, f.newest.encode()); swapped { // or else at the next read
-			f.logger.Warn("put back the cordons and shares that the directory had lost")
-		}
+func (f *Follower) putBack(ctx context.Context, store directory.ControlStore, found []byte, newest Controls) {
+	if swapped, _ := store.SwapControls(ctx, found, newest.encode()); swapped { // or else at the next read
+		f.Logger.Warn("put back the cordons and shares that the directory had lost")
 	}
 }

@@ -1,0 +1,181 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/transport"
+)
+
+// This file finds every process that serves, and not only those that the directory lists. A stage knows
+// the gateways that use it, and a gateway the stages that it uses.
+
+// Topic has a [Question] as its argument, and an [Answer] as its answer, both in JSON.
+const Topic = "work"
+
+const (
+	askTimeout = 2 * time.Second
+	// maxAsking stays under the usual limit on open files.
+	maxAsking = 512
+)
+
+// Question asks a process for its work at a place, which may be empty. A gateway first takes the controls, if they are newer.
+type Question struct {
+	Place
+	Controls Controls `json:"controls,omitzero"`
+}
+
+// Answer is what one process says. A stage gives only itself and its peers.
+type Answer struct {
+	Work
+	Self     directory.Record `json:"self,omitzero"`
+	Controls Controls         `json:"controls,omitzero"`
+	// Peers are processes that serve with this one, and that the directory may not list. Quiet ones may be long gone.
+	Peers []directory.Record `json:"peers,omitempty"`
+	Quiet []directory.Record `json:"quiet,omitempty"`
+}
+
+// Work is what gateways have at a place.
+type Work struct {
+	// Open counts the gateways that may still send more there, or take more there.
+	Open int `json:"open"`
+	// Streams counts the requests that run there, at a gateway or at some stage, and the replies still being sent.
+	Streams int `json:"streams"`
+	// Copies counts the standbys there.
+	Copies int `json:"copies"`
+}
+
+// Census is the sum of the answers to a question.
+type Census struct {
+	Work
+	// Newest are the newest controls of any gateway.
+	Newest Controls
+	// Gateways are those that answered, and There the processes that were found at the place.
+	Gateways, There []directory.Record
+	// Silent has an error for each gateway that gave no answer, and each such stage that is or may be at the place.
+	Silent []error
+
+	question Question
+	via      transport.Transport
+}
+
+// Done reports whether the place has no work, and will get none.
+func (c Census) Done() bool { return c.Work == Work{} && len(c.Silent) == 0 }
+
+// AskAll puts a question to the processes that the directory lists, and then to any others that their answers name.
+func AskAll(ctx context.Context, names directory.Directory, via transport.Transport, question Question) (Census, error) {
+	census := Census{question: question, via: via}
+	entries, err := names.List(ctx, "")
+	if err != nil {
+		return census, err
+	}
+	var listed []directory.Record
+	for _, entry := range entries {
+		// Only gateways of its own protocol use a stage, and one of another protocol may not know the topic.
+		if info, _ := roster.Decode(entry.Record); info.Role == roster.Gateway || info.Protocol == wire.Protocol {
+			listed = append(listed, entry.Record)
+		} else if question.Has(info.Host, info.Zone) {
+			census.There = append(census.There, entry.Record)
+		}
+	}
+	census.spread(ctx, listed)
+	return census, ctx.Err()
+}
+
+// AskGatewaysAgain is a cheap look at the work. It is blind to gateways that have come since.
+func (c Census) AskGatewaysAgain(ctx context.Context) Census {
+	next := Census{question: c.question, via: c.via}
+	for _, r := range next.ask(ctx, c.Gateways) {
+		next.add(r, true)
+	}
+	return next
+}
+
+type reply struct {
+	Answer
+	from directory.Record
+	err  error
+}
+
+func (c *Census) spread(ctx context.Context, next []directory.Record) {
+	var replies []reply
+	asked, serves := map[uint64]bool{}, map[uint64]bool{} // by instance
+	var quiet []directory.Record
+	for len(next)+len(quiet) > 0 {
+		for _, process := range next {
+			serves[process.Instance] = true
+		}
+		round := slices.DeleteFunc(slices.Concat(next, quiet), func(process directory.Record) (was bool) {
+			was, asked[process.Instance] = asked[process.Instance], true
+			return was
+		})
+		next, quiet = nil, nil
+		for _, r := range c.ask(ctx, round) {
+			replies, next, quiet = append(replies, r), append(next, r.Peers...), append(quiet, r.Quiet...)
+		}
+	}
+	for _, r := range replies {
+		c.add(r, serves[r.from.Instance])
+	}
+}
+
+func (c *Census) ask(ctx context.Context, processes []directory.Record) []reply {
+	replies := make([]reply, len(processes))
+	var asking errgroup.Group
+	asking.SetLimit(maxAsking)
+	for i, process := range processes {
+		asking.Go(func() error {
+			answer, err := Ask(ctx, c.via, process, c.question)
+			replies[i] = reply{answer, process, err}
+			return nil
+		})
+	}
+	_ = asking.Wait() // each reply has its own error
+	return replies
+}
+
+func (c *Census) add(r reply, serves bool) {
+	if r.Self.Name != "" {
+		r.from.Name, r.from.Meta = r.Self.Name, r.Self.Meta // a link tells of neither host nor zone
+	}
+	info, _ := roster.Decode(r.from)
+	isThere := c.question.Has(info.Host, info.Zone)
+	if r.err != nil {
+		if serves && (isThere || info.Role != roster.Stage) {
+			c.Silent = append(c.Silent, r.err)
+		}
+		return
+	}
+	if c.question.Place != (Place{}) {
+		c.Work = Work{c.Open + r.Open, c.Streams + r.Streams, c.Copies + r.Copies}
+	}
+	if r.Controls.Serial > c.Newest.Serial {
+		c.Newest = r.Controls
+	}
+	if info.Role == roster.Gateway {
+		c.Gateways = append(c.Gateways, r.from)
+	}
+	if isThere {
+		c.There = append(c.There, r.from)
+	}
+}
+
+// Ask puts a question to one process.
+func Ask(ctx context.Context, via transport.Transport, process directory.Record, question Question) (answer Answer, err error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	argument, _ := json.Marshal(question) // plain fields cannot fail
+	text, err := node.Ask(ctx, via, process, Topic, string(argument))
+	if err == nil {
+		err = json.Unmarshal(text, &answer)
+	}
+	return answer, err
+}
