@@ -66,6 +66,7 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 	if err != nil {
 		return s.turnAway(r, account, err)
 	}
+	defer s.gateway.BeginReply()()
 	s.connections.replies.add(connectionOf(r.Context()))
 	account.accepted.Add(1)
 	account.live.Add(1)
