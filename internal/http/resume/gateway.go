@@ -1,17 +1,11 @@
 package resume
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
 	"sync/atomic"
 	"time"
-
-	"fernhollow.example/baton/internal/http/mux"
 )
 
 const (
@@ -106,63 +100,6 @@ func (w *watch) add(t target, ip string) {
 	}
 	w.gateways = append(w.gateways, g)
 	go w.listen(ctx, g)
-}
-
-// listen follows a gateway's pulse until ctx ends.
-func (w *watch) listen(ctx context.Context, g *gateway) {
-	defer g.carrier.sockets.CloseIdleConnections()
-	for ctx.Err() == nil {
-		status, err := w.readPulse(ctx, g)
-		switch {
-		case ctx.Err() != nil:
-		case err != nil:
-			w.learn(g, down, beat{}, err)
-			sleep(ctx, redialGap, nil)
-		case status >= http.StatusInternalServerError:
-			w.learn(g, pulseless, beat{}, nil)
-			sleep(ctx, redialGap, nil)
-		default:
-			w.learn(g, pulseless, beat{Ready: true, Serving: true}, nil)
-			sleep(ctx, pollGap, nil)
-		}
-	}
-}
-
-// readPulse returns why the pulse broke, or the status of an answer that is not a pulse.
-func (w *watch) readPulse(ctx context.Context, g *gateway) (status int, err error) {
-	ctx, hangUp := context.WithCancelCause(ctx)
-	defer hangUp(nil)
-	w.mu.Lock()
-	g.hangUpPulse, g.dialledAt = hangUp, w.clock
-	w.mu.Unlock()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, g.base+"/pulse", nil)
-	if err != nil {
-		return 0, err
-	}
-	reply, err := g.carrier.sockets.Do(request)
-	if err != nil {
-		return 0, err
-	}
-	defer reply.Body.Close()
-	g.carrier.noteOffer(reply.Header.Get(mux.AddressHeader))
-	defer g.carrier.noteOffer("")
-	w.mu.Lock()
-	g.process, g.protocol = reply.Header.Get(processHeader), reply.Header.Get(protocolHeader)
-	w.mu.Unlock()
-	lines := bufio.NewScanner(reply.Body)
-	lines.Buffer(nil, maxBeatBytes)
-	beats := 0
-	for ; reply.StatusCode == http.StatusOK && lines.Scan(); beats++ {
-		var b beat
-		if json.Unmarshal(lines.Bytes(), &b) != nil {
-			break
-		}
-		w.learn(g, beating, b, nil)
-	}
-	if beats == 0 && ctx.Err() == nil {
-		return reply.StatusCode, nil
-	}
-	return 0, cmp.Or(lines.Err(), io.EOF)
 }
 
 // learn records news of a gateway.
