@@ -182,10 +182,12 @@ type Share struct {
 	// Percent is the version's part of its model's conversations, if Set.
 	Percent float64
 	Set     bool
+	// Ranges says which conversations those are, in the JSON that /pulse has. It may be empty.
+	Ranges string
 }
 
 // share needs the node's lock.
 func (g *Gateway) share() Share {
 	percent, set := g.controls.Shares[g.fingerprint]
-	return Share{g.controls.Serial, percent, set}
+	return Share{g.controls.Serial, percent, set, g.controls.Ranges[g.fingerprint].String()}
 }

@@ -54,8 +54,9 @@ func (c *shareCommand) set(ctx context.Context, target *target) (map[string]floa
 	controls, err := control.Update(ctx, target.directory, census.Newest, func(controls *control.Controls) error {
 		shares := map[string]float64{}
 		maps.Copy(shares, controls.Shares)
-		controls.Shares = shares
-		return c.change(shares, target.report)
+		err := c.change(shares, target.report)
+		controls.SetShares(shares, modelsByVersion(target.report))
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -74,10 +75,7 @@ func (c *shareCommand) change(shares map[string]float64, report status.Report) e
 		}
 		delete(shares, version)
 	}
-	models := map[string]string{} // by version
-	for _, p := range report.Nodes() {
-		models[p.Model] = p.ModelName
-	}
+	models := modelsByVersion(report)
 	for _, share := range c.Shares {
 		if _, runs := models[share.version]; !runs {
 			return fmt.Errorf("no stage or gateway has the version %s; these run: %s",
@@ -95,6 +93,14 @@ func (c *shareCommand) change(shares map[string]float64, report status.Report) e
 		}
 	}
 	return needControls(report)
+}
+
+func modelsByVersion(report status.Report) map[string]string {
+	models := map[string]string{}
+	for _, p := range report.Nodes() {
+		models[p.Model] = p.ModelName
+	}
+	return models
 }
 
 // versionShare is one argument of `share`, or one value of the proxy's --share.

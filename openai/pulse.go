@@ -97,6 +97,9 @@ func (p *pulses) latest() []byte {
 		if pulse.Share.Set {
 			p.line = fmt.Appendf(p.line, `,"share":%g`, pulse.Share.Percent)
 		}
+		if pulse.Share.Ranges != "" {
+			p.line = fmt.Appendf(p.line, `,"share_ranges":%s`, pulse.Share.Ranges)
+		}
 		p.line = append(p.line, "}\n"...)
 		p.readAt = time.Now()
 	}

@@ -16,7 +16,7 @@ import (
 
 // conversationOf returns a hash that is the same for every turn of a conversation. It covers who
 // asks and how the conversation began.
-func conversationOf(header http.Header, members map[string]json.RawMessage, earlier *prompts) uint64 {
+func conversationOf(header http.Header, members map[string]json.RawMessage, ofPrompt func(asker uint64, prompt []byte) uint32) uint64 {
 	hash := sha256.New()
 	sum := func() uint64 { return binary.BigEndian.Uint64(hash.Sum(nil)) }
 	fmt.Fprintf(hash, "%q", header.Get("Authorization"))
@@ -26,7 +26,7 @@ func conversationOf(header http.Header, members map[string]json.RawMessage, earl
 	if messages, isChat := members["messages"]; isChat {
 		writeOpening(hash, messages)
 	} else {
-		fmt.Fprint(hash, earlier.conversation(sum(), members["prompt"]))
+		fmt.Fprint(hash, ofPrompt(sum(), members["prompt"]))
 	}
 	return sum()
 }
@@ -84,9 +84,26 @@ type prompts [1 << promptBits]atomic.Uint64
 // conversation returns that of the longest earlier prompt that this one begins with, or a new one.
 // A prompt is continued only once, or one that was just the template would claim all that follow.
 func (p *prompts) conversation(asker uint64, prompt []byte) uint32 {
-	var found *atomic.Uint64
-	var entry uint64
-	hash := asker
+	hash, found, entry := p.find(asker, prompt)
+	conversation := uint32(hash >> 32)
+	if found != nil && found.CompareAndSwap(entry, 0) {
+		conversation = uint32(entry)
+	}
+	p[hash>>(64-promptBits)].Store(hash<<32 | uint64(conversation))
+	return conversation
+}
+
+// peek is conversation for a prompt that is not a turn yet.
+func (p *prompts) peek(asker uint64, prompt []byte) uint32 {
+	hash, found, entry := p.find(asker, prompt)
+	if found != nil {
+		return uint32(entry)
+	}
+	return uint32(hash >> 32)
+}
+
+func (p *prompts) find(asker uint64, prompt []byte) (hash uint64, found *atomic.Uint64, entry uint64) {
+	hash = asker
 	for _, b := range bytes.TrimRight(prompt, "\"] \t\r\n") { // the JSON of a string or of token ids, left open
 		hash = (hash ^ hash>>32 ^ uint64(b)) * 0x9e3779b97f4a7c15
 		slot := &p[hash>>(64-promptBits)]
@@ -94,10 +111,5 @@ func (p *prompts) conversation(asker uint64, prompt []byte) uint32 {
 			found, entry = slot, held
 		}
 	}
-	conversation := uint32(hash >> 32)
-	if found != nil && found.CompareAndSwap(entry, 0) {
-		conversation = uint32(entry)
-	}
-	p[hash>>(64-promptBits)].Store(hash<<32 | uint64(conversation))
-	return conversation
+	return hash, found, entry
 }

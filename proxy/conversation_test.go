@@ -36,7 +36,7 @@ func TestTurnsShareAConversationAndNothingElseDoes(t *testing.T) {
 		for turn, text := range turns {
 			members, err := jsonobject.Members([]byte("{" + expand(text) + "}"))
 			must(t, err)
-			conversation := conversationOf(http.Header{"Authorization": {string(members["key"])}}, members, earlier)
+			conversation := conversationOf(http.Header{"Authorization": {string(members["key"])}}, members, earlier.conversation)
 			if owner, known := owners[conversation]; known != (turn > 0) || known && owner != i {
 				t.Errorf("%s: it is known (%t) as conversation %d, and is turn %d of %d", text, known, owner, turn, i)
 			}
@@ -71,7 +71,7 @@ func BenchmarkConversation(b *testing.B) {
 			members, _ := jsonobject.Members(fmt.Appendf(nil, form, strings.Repeat("Be brief. ", 400)))
 			earlier := new(prompts)
 			for i := 0; b.Loop(); i++ {
-				conversationOf(http.Header{"Authorization": {fmt.Sprint(i)}}, members, earlier)
+				conversationOf(http.Header{"Authorization": {fmt.Sprint(i)}}, members, earlier.conversation)
 			}
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"fernhollow.example/baton/internal/http/jsonobject"
+	"fernhollow.example/baton/internal/http/responses"
 	"fernhollow.example/baton/internal/http/resume"
 )
 
@@ -21,13 +22,26 @@ func modelIn(members map[string]json.RawMessage) (name string) {
 	return name
 }
 
-// modelAskedFor returns the model that a path or a body names, or "".
-func modelAskedFor(path string, body []byte) string {
+// routeOf is for a request that starts no generation. A count of tokens goes where its completion will,
+// since another version may have another template.
+func (s *Server) routeOf(path string, header http.Header, body []byte) resume.Route {
 	if name, ok := strings.CutPrefix(path, modelsPath+"/"); ok {
-		return name
+		return resume.Route{Model: name}
 	}
 	members, _ := jsonobject.Members(body)
-	return modelIn(members)
+	if members != nil && modelIn(members) == "" { // a count may leave it out
+		if models := s.models(); len(models) == 1 {
+			members["model"], _ = json.Marshal(models[0]) // a string cannot fail
+		}
+	}
+	route := resume.Route{Model: modelIn(members)}
+	if strings.HasPrefix(path, responses.Path) && members != nil {
+		members, _, _ = responses.Translate(members) // a gateway will name the error
+	}
+	if members != nil {
+		route.Conversation = conversationOf(header, members, s.prompts.peek)
+	}
+	return route
 }
 
 // listModels joins the lists of the gateways that take the request's API key.
@@ -62,14 +76,19 @@ func (s *Server) speakForAll(reply *resume.Reply) *resume.Reply {
 	if reply.Code != resume.CodeNoModel {
 		return reply
 	}
+	if len(s.models()) < 2 {
+		return reply
+	}
+	return newReply(reply.Status, []byte(`{"error":{"message":"no gateway serves that model; GET /v1/models lists those that are served",`+
+		`"type":"invalid_request_error","param":"model","code":"model_not_found"}}`))
+}
+
+// models returns the names that gateways have given.
+func (s *Server) models() []string {
 	models := map[string]bool{}
 	for _, gateway := range s.gateways.Stats() {
 		models[gateway.Model] = true
 	}
 	delete(models, "")
-	if len(models) < 2 {
-		return reply
-	}
-	return newReply(reply.Status, []byte(`{"error":{"message":"no gateway serves that model; GET /v1/models lists those that are served",`+
-		`"type":"invalid_request_error","param":"model","code":"model_not_found"}}`))
+	return slices.Collect(maps.Keys(models))
 }

@@ -59,7 +59,7 @@ func parseCompletion(r resume.Request, earlier *prompts) (*completion, bool) {
 		}
 		members["stream_options"] = json.RawMessage(`{"include_usage":true}`)
 	}
-	c.Route = resume.Route{Model: modelIn(members), Conversation: conversationOf(r.Header, members, earlier)}
+	c.Route = resume.Route{Model: modelIn(members), Conversation: conversationOf(r.Header, members, earlier.conversation)}
 	c.Body = jsonobject.Append(make([]byte, 0, len(r.Body)+64), members)
 	return c, true
 }

@@ -261,7 +261,7 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, body []byte) erro
 	return sendWhole(w, c, events)
 }
 
-// parse returns the completion that a request asks for. If there is none, it sets the request's model.
+// parse returns the completion that a request asks for. If there is none, it sets the request's route.
 func (s *Server) parse(r *http.Request, request *resume.Request) (*completion, error) {
 	if len(request.Body) > smallBody {
 		done, err := s.parsing.await(r.Context(), holderOf(r.Header).Key)
@@ -272,7 +272,7 @@ func (s *Server) parse(r *http.Request, request *resume.Request) (*completion, e
 	}
 	c, ok := parseCompletion(*request, &s.prompts)
 	if !ok {
-		request.Model = modelAskedFor(r.URL.Path, request.Body)
+		request.Route = s.routeOf(r.URL.Path, request.Header, request.Body)
 	}
 	return c, nil
 }

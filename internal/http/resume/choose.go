@@ -54,8 +54,9 @@ func (w *watch) newSearch(request *Request, lost *connection) *search {
 	s := &search{watch: w, request: request, cursor: request.Header.Get(CursorHeader) != ""}
 	s.known = request.Model != "" && slices.ContainsFunc(w.gateways, func(g *gateway) bool { return g.serves.Model == request.Model })
 	if lost == nil {
-		shares := w.sharesFor(request.Route)
-		s.choices = append(s.choices, wantedVersions(w.versionsOf(request.Model), shares, request.Conversation), hasShare(shares))
+		versions := w.versionsOf(request.Model)
+		shares, ranges := w.sharesFor(request.Route)
+		s.choices = append(s.choices, wantedVersions(versions, shares, ranges, request.Conversation), hasShare(shares))
 		s.prefer(s.choices...)
 	} else {
 		s.lost, s.left = lost.gateway, lost
@@ -115,6 +116,8 @@ func (s *search) rank(g *gateway) rank {
 	case g.state != unknown && !g.beat.Ready || g.silent():
 		return rankFull
 	case s.clock < g.shunnedUntil:
+		return rankShunned
+	case g.state == unknown && !s.resuming(): // its version may have no share
 		return rankShunned
 	}
 	return rankReady

@@ -48,6 +48,7 @@ func (p *Pool) Ask(ctx context.Context, request Request) (*Reply, error) {
 func (p *Pool) Fetch(ctx context.Context, request Request, read func(http.Header, io.Reader)) error {
 	w := p.acquire()
 	defer p.release()
+	w.awaitFirstPulses(ctx)
 	c, err := w.newSearch(&request, nil).send(ctx)
 	if err != nil {
 		return err

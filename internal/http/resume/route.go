@@ -5,6 +5,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"fernhollow.example/baton/internal/base/portion"
 )
 
 // Route says where a request would best go. With the zero value, any gateway will do.
@@ -41,19 +43,42 @@ func (w *watch) versionsOf(model string) map[string]bool {
 // wantedVersions returns a test for the versions that a new request is meant for. Those with no share
 // of their own count as one, which takes the rest.
 //
-// Each conversation has a fixed point between 0 and 1, and each version a range. So no state is kept,
-// all proxies agree, and raising a version's share moves no conversation away from it.
-func wantedVersions(versions map[string]bool, shares map[string]float64, conversation uint64) func(string) bool {
+// Each conversation has a fixed point between 0 and 1, so all proxies agree. The shares of `baton share` come
+// with their ranges. Any others are laid end to end, over the conversations that those leave.
+func wantedVersions(versions map[string]bool, shares map[string]float64, ranges map[string]portion.Portion, conversation uint64) func(string) bool {
+	sorted := slices.Sorted(maps.Keys(versions))
+	var others []string
+	left := 1.0
+	for _, wanted := range sorted {
+		switch {
+		case ranges[wanted].Has(conversation):
+			return func(version string) bool { return version == wanted }
+		case len(ranges[wanted]) > 0:
+			left -= shares[wanted]
+		default:
+			others = append(others, wanted)
+		}
+	}
+	if len(others) < len(sorted) {
+		conversation = mix(conversation) // those that are left are not spread evenly
+	}
+	if !slices.ContainsFunc(others, hasShare(shares)) {
+		others = sorted
+	}
+	return endToEnd(others, shares, left, conversation)
+}
+
+// endToEnd is wantedVersions for versions that divide a part of all conversations.
+func endToEnd(sorted []string, shares map[string]float64, part float64, conversation uint64) func(string) bool {
 	var total float64
 	hasRest := false
-	sorted := slices.Sorted(maps.Keys(versions))
 	for _, version := range sorted {
 		share, listed := shares[version]
 		total += share
 		hasRest = hasRest || !listed
 	}
 	if hasRest {
-		total = max(total, 1)
+		total = max(total, part)
 	}
 	point := total * float64(conversation>>11) / (1 << 53)
 	for _, wanted := range sorted {

@@ -196,6 +196,9 @@ func (s *Stream) connect(lost *connection) error {
 	request.Header.Set(StartHeader, "keep")
 	request.Header.Set(promptHeader, "keep")
 	request.Header.Set("Baton-Ticket", s.ticket)
+	if lost == nil {
+		s.watch.awaitFirstPulses(s.ctx)
+	}
 	if !s.watch.hasChoice(request.Model) { // a hand-off would lose the stream, unless its reader came back at once
 		request.Header.Set(StartHeader, "stay")
 	}

@@ -8,10 +8,12 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/base/portion"
 )
 
 const (
@@ -46,11 +48,28 @@ type Controls struct {
 	Cordons []Place `json:"cordons,omitempty"`
 	// Shares gives some versions their percentage of their model's conversations.
 	Shares map[string]float64 `json:"shares,omitempty"`
+	// Ranges says which conversations those are. Earlier releases stored none.
+	Ranges map[string]portion.Portion `json:"ranges,omitempty"`
 }
 
 // Cordoned reports whether some cordon covers a process.
 func (c Controls) Cordoned(host, zone string) bool {
 	return slices.ContainsFunc(c.Cordons, func(p Place) bool { return p.Has(host, zone) })
+}
+
+// SetShares replaces the shares, and moves as few conversations as it can. models has the model of each version that runs.
+func (c *Controls) SetShares(shares map[string]float64, models map[string]string) {
+	ranges := map[string]portion.Portion{}
+	for _, model := range slices.Compact(slices.Sorted(maps.Values(models))) {
+		ofModel := func(all map[string]float64) map[string]float64 {
+			own := maps.Clone(all)
+			maps.DeleteFunc(own, func(version string, _ float64) bool { return models[version] != model })
+			return own
+		}
+		before := portion.Deal(ofModel(c.Shares), c.Ranges)
+		maps.Copy(ranges, portion.Deal(ofModel(shares), before))
+	}
+	c.Shares, c.Ranges = shares, ranges
 }
 
 type stored struct {
