@@ -25,6 +25,8 @@ type account struct {
 	alone bool
 	// revoked means that the key is no longer listed, and may only resume what was accepted.
 	revoked bool
+	// unknown means that it is revoked, and that its settings are forgotten too.
+	unknown bool
 	*tally
 	*counters
 }
@@ -68,8 +70,14 @@ func (s *Server) SetKeys(keys []Key) error {
 	return nil
 }
 
-func (a *access) set(keys []Key) {
+// set replaces the keys. With none, nobody gets in. Each unchanged secret stays as it is, if it is listed now.
+func (a *access) set(keys []Key, unchanged ...string) {
 	old, fresh := *a.accounts.Load(), accounts{}
+	for _, secret := range unchanged {
+		if earlier := old[Key{Secret: secret}.digest()]; earlier != nil {
+			keys = append(keys, Key{secret, earlier.name, earlier.weight, earlier.tier})
+		}
+	}
 	for _, key := range keys {
 		digest, next := key.digest(), newAccount(key, nil)
 		next.alone = len(keys) == 1
@@ -81,6 +89,7 @@ func (a *access) set(keys []Key) {
 		fresh[digest] = next
 	}
 	fresh.takeCounters(old)
+	a.earlier.Store(&old)
 	a.accounts.Store(&fresh)
 }
 
