@@ -1,17 +1,19 @@
 // Package control has what operators set while a cluster runs: cordons, and the shares of model versions.
 //
-// The directory keeps them as one value. Each gateway follows it, obeys the last that it saw while the
-// directory is away, and puts that back if the directory has lost it. Proxies hear of shares from gateways.
+// The directory keeps them as one value. A gateway obeys and saves the newest value that it has seen: there, in its
+// folder, at another gateway or from a command. It puts that back if the directory has lost it. Proxies hear of shares from gateways.
 package control
 
 import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/base/portion"
 )
 
 const (
@@ -46,11 +48,28 @@ type Controls struct {
 	Cordons []Place `json:"cordons,omitempty"`
 	// Shares gives some versions their percentage of their model's conversations.
 	Shares map[string]float64 `json:"shares,omitempty"`
+	// Ranges says which conversations those are. Earlier releases stored none.
+	Ranges map[string]portion.Portion `json:"ranges,omitempty"`
 }
 
 // Cordoned reports whether some cordon covers a process.
 func (c Controls) Cordoned(host, zone string) bool {
 	return slices.ContainsFunc(c.Cordons, func(p Place) bool { return p.Has(host, zone) })
+}
+
+// SetShares replaces the shares, and moves as few conversations as it can. models has the model of each version that runs.
+func (c *Controls) SetShares(shares map[string]float64, models map[string]string) {
+	ranges := map[string]portion.Portion{}
+	for _, model := range slices.Compact(slices.Sorted(maps.Values(models))) {
+		ofModel := func(all map[string]float64) map[string]float64 {
+			own := maps.Clone(all)
+			maps.DeleteFunc(own, func(version string, _ float64) bool { return models[version] != model })
+			return own
+		}
+		before := portion.Deal(ofModel(c.Shares), c.Ranges)
+		maps.Copy(ranges, portion.Deal(ofModel(shares), before))
+	}
+	c.Shares, c.Ranges = shares, ranges
 }
 
 type stored struct {
@@ -84,28 +103,32 @@ func Read(ctx context.Context, store directory.ControlStore) (Controls, error) {
 }
 
 // Update stores a change, unless that returns an error. It calls change again if another came between.
-func Update(ctx context.Context, store directory.ControlStore, change func(*Controls) error) error {
+// It starts from the known controls if the store has lost them.
+func Update(ctx context.Context, store directory.ControlStore, known Controls, change func(*Controls) error) (Controls, error) {
 	for {
 		old, err := store.Controls(ctx)
 		if err != nil {
-			return err
+			return known, err
 		}
 		controls, err := decode(old)
 		if err != nil {
-			return err
+			return known, err
+		}
+		if known.Serial > controls.Serial {
+			controls, _ = decode(known.encode()) // a copy
 		}
 		if err := change(&controls); err != nil {
-			return err
+			return known, err
 		}
 		controls.Serial = max(controls.Serial+1, time.Now().UnixMilli())
 		value := controls.encode()
 		if len(value) > maxBytes {
-			return fmt.Errorf("cordons and shares would take over %d KiB: remove some first", maxBytes>>10)
+			return known, fmt.Errorf("cordons and shares would take over %d KiB: remove some first", maxBytes>>10)
 		}
 		if swapped, err := store.SwapControls(ctx, old, value); err != nil {
-			return fmt.Errorf("the change may or may not have been stored: %w", err)
+			return known, fmt.Errorf("the change may or may not have been stored: %w", err)
 		} else if swapped {
-			return nil
+			return controls, nil
 		}
 	}
 }
