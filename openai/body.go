@@ -101,7 +101,8 @@ type received struct {
 
 // receive charges memory as bytes arrive, so a Content-Length alone reserves nothing.
 func (b *bodies) receive(w http.ResponseWriter, r *http.Request, memory *claim) ([]byte, error) {
-	if body, ok := r.Body.(received); ok {
+	if body, ok := r.Body.(*received); ok {
+		defer func() { body.bytes = nil }() // or the request would keep it for as long as its stream runs
 		if len(body.bytes) > smallBody && !memory.grow(int64(len(body.bytes)-smallBody)) {
 			return nil, errNoMemory
 		}

@@ -33,7 +33,9 @@ type completion struct {
 	count      int // tokens so far, the seen ones included
 	delivery   delivery
 
-	sendsPrompt bool
+	memory                    tab
+	fixedBytes, bytesPerToken int
+
 	atStopToken bool // the tokens that were read last end with one that a stop string names
 	hasMore     bool // they were not all that there are
 }
@@ -82,13 +84,17 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 	if c.hasNames {
 		s.reportNames(w)
 	}
+	var opening []byte
+	if s.sendsPrompt(c, r) {
+		opening = appendPromptLines(nil, c.Prompt)
+	}
+	c.Prompt = nil // the generation has its own
 	switch {
 	case c.wantsEvents():
-		c.sendsPrompt = s.sendsPrompt(c, r)
 		if c.Resumable {
 			defer connectionOf(r.Context()).closeIfStranded(s.gateway.MayBeSplit)()
 		}
-		sendStream(r.Context(), w, c, s.writers)
+		sendStream(r.Context(), w, c, opening, s.writers)
 		return nil
 	case c.response != nil:
 		return c.sendWholeResponse(r.Context(), w)
@@ -186,7 +192,12 @@ func (s *Server) start(c *completion, r *http.Request, account *account, usedRes
 	if err := c.readSeen(); err != nil {
 		return err
 	}
-	c.generation, err = s.gateway.Generate(r.Context(), c.Request)
+	if err := s.reserveMemory(c, account); err != nil {
+		return err
+	}
+	if c.generation, err = s.gateway.Generate(r.Context(), c.Request); err != nil {
+		c.memory.Close()
+	}
 	return err
 }
 
@@ -228,10 +239,11 @@ func (c *completion) close(account *account) {
 	c.stopMeter()
 	c.generation.Close()
 	c.stopReading()
+	c.memory.Close()
 	account.live.Add(-1)
 	account.tokens.Add(uint64(c.count - len(c.Seen)))
 	if c.Cursor == "" {
-		account.promptTokens.Add(uint64(len(c.Prompt)))
+		account.promptTokens.Add(uint64(c.reply.promptTokens))
 		account.cachedTokens.Add(uint64(c.generation.CachedTokens()))
 	}
 }
@@ -240,15 +252,23 @@ func (c *completion) close(account *account) {
 func (c *completion) sendWhole(ctx context.Context, w http.ResponseWriter) error {
 	var whole piece
 	var tokens []model.Token
+	hold := func(part []byte) []byte {
+		c.hold(whole.size() + cap(tokens)*model.TokenBytes + cap(part))
+		return part
+	}
 	finish, last, err := c.collect(ctx, func(token model.Token, next piece) {
 		tokens = append(tokens, token)
 		whole.add(next)
+		hold(nil)
 	})
 	if err != nil {
 		return err
 	}
 	whole.add(last)
-	writeJSON(w, http.StatusOK, c.reply.appendChoice(nil, whole, tokens, finish, c.count))
+	writeInParts(w, func(write spill) []byte {
+		c.reply.spill = func(part []byte) []byte { return write(hold(part)) }
+		return hold(c.reply.appendChoice(nil, whole, tokens, finish, c.count))
+	})
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"fernhollow.example/baton/internal/http/responses"
@@ -38,44 +39,50 @@ func (s *Server) count(w http.ResponseWriter, r *http.Request, account *account)
 	if r.URL.Path == inputTokensPath {
 		answer = countInput
 	}
-	var reply []byte
+	memory := s.kept.common.open(account)
+	defer memory.Close()
+	var reply format
 	err := s.bodies.read(w, r, &claim{resource: s.bodies.memory, account: account}, func(f *fields) (err error) {
-		reply, err = answer(f, s.spec, s.tokenizerFor(r.Context(), model.Asker{Client: account.client, Arrived: arrived, Aside: f.aside}))
+		var keeps int
+		reply, keeps, err = answer(f, s.spec, s.tokenizerFor(r.Context(), model.Asker{Client: account.client, Arrived: arrived, Aside: f.aside}))
+		if err == nil && !memory.Reserve(keeps) {
+			return errKeepsTooMuch
+		}
 		return err
 	})
 	if err == nil {
-		writeJSON(w, http.StatusOK, reply)
+		writeInParts(w, reply)
 	}
 	return err
 }
 
-func tokenize(f *fields, spec model.Spec, tokenizer model.Tokenizer) ([]byte, error) {
+// tokenize returns a reply, and the bytes that it keeps.
+func tokenize(f *fields, spec model.Spec, tokenizer model.Tokenizer) (format, int, error) {
 	wantsTexts := f.boolean("return_token_strs")
 	tokens, err := readForCount(f, spec, tokenizer)
-	if err != nil {
-		return nil, err
+	var text []byte
+	appendID := func(dst []byte, token model.Token) []byte { return strconv.AppendUint(dst, uint64(token), 10) }
+	appendText := func(dst []byte, token model.Token) []byte {
+		text = tokenizer.AppendText(text[:0], token)
+		return appendString(dst, text)
 	}
-	reply := struct {
-		Count  int           `json:"count"`
-		Limit  int           `json:"max_model_len"`
-		Tokens []model.Token `json:"tokens"`
-		Texts  []string      `json:"token_strs,omitzero"`
-	}{Count: len(tokens), Limit: spec.MaxPositions, Tokens: append([]model.Token{}, tokens...)}
-	if wantsTexts {
-		reply.Texts = make([]string, len(tokens))
-		for i, token := range tokens {
-			reply.Texts[i] = string(tokenizer.AppendText(nil, token))
+	return func(spill spill) []byte {
+		dst := fmt.Appendf(nil, `{"count":%d,"max_model_len":%d,"tokens":`, len(tokens), spec.MaxPositions)
+		dst = appendLongList(dst, tokens, spill, appendID)
+		if wantsTexts {
+			dst = appendLongList(append(dst, `,"token_strs":`...), tokens, spill, appendText)
 		}
-	}
-	return json.Marshal(reply)
+		return append(dst, '}')
+	}, cap(tokens) * model.TokenBytes, err
 }
 
-func countInput(f *fields, spec model.Spec, tokenizer model.Tokenizer) ([]byte, error) {
+func countInput(f *fields, spec model.Spec, tokenizer model.Tokenizer) (format, int, error) {
 	if _, err := translate(f); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	tokens, err := readForCount(f, spec, tokenizer)
-	return fmt.Appendf(nil, `{"object":"response.input_tokens","input_tokens":%d}`, len(tokens)), inResponseTerms(err)
+	reply := fmt.Appendf(nil, `{"object":"response.input_tokens","input_tokens":%d}`, len(tokens))
+	return func(spill) []byte { return reply }, len(reply), inResponseTerms(err)
 }
 
 // readForCount reads a body as its completion would, so that the two counts agree. The model may be left out.

@@ -29,7 +29,7 @@ func (p *reply) appendDetailed(dst []byte, next piece, ending bool) []byte {
 	}
 	switch {
 	case r.logprobs:
-		dst = appendList(append(dst, `,"logprobs":{"content":`...), more.scores, p.appendScore)
+		dst = appendLongList(append(dst, `,"logprobs":{"content":`...), more.scores, p.spill, p.appendScore)
 		return append(dst, `,"refusal":null}`...)
 	case r.stream:
 		return dst
@@ -99,10 +99,10 @@ func appendValue(dst []byte, l model.Logprob) []byte {
 
 // appendTextScores appends log-probabilities in the older form, which /v1/completions has.
 func (p *reply) appendTextScores(dst []byte, scores []score) []byte {
-	dst = appendList(append(dst, `,"logprobs":{"tokens":`...), scores, func(dst []byte, s score) []byte { return append(dst, p.quoteToken(s.Token)...) })
-	dst = appendList(append(dst, `,"token_logprobs":`...), scores, func(dst []byte, s score) []byte { return appendValue(dst, s.Logprob) })
-	dst = appendList(append(dst, `,"top_logprobs":`...), scores, p.appendTopByText)
-	dst = appendList(append(dst, `,"text_offset":`...), scores, func(dst []byte, s score) []byte { return strconv.AppendInt(dst, int64(s.offset), 10) })
+	dst = appendLongList(append(dst, `,"logprobs":{"tokens":`...), scores, p.spill, func(dst []byte, s score) []byte { return append(dst, p.quoteToken(s.Token)...) })
+	dst = appendLongList(append(dst, `,"token_logprobs":`...), scores, p.spill, func(dst []byte, s score) []byte { return appendValue(dst, s.Logprob) })
+	dst = appendLongList(append(dst, `,"top_logprobs":`...), scores, p.spill, p.appendTopByText)
+	dst = appendLongList(append(dst, `,"text_offset":`...), scores, p.spill, func(dst []byte, s score) []byte { return strconv.AppendInt(dst, int64(s.offset), 10) })
 	return append(dst, '}')
 }
 

@@ -136,12 +136,3 @@ func (e *apiError) write(w http.ResponseWriter) {
 	}
 	writeJSON(w, e.status, e.appendJSON(nil))
 }
-
-func writeJSON(w http.ResponseWriter, status int, body []byte) {
-	body = append(body, '\n')
-	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.WriteHeader(status)
-	_, _ = w.Write(body) // a client that has left needs no answer
-}

@@ -85,7 +85,7 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, account *account)
 			})
 		}
 	}
-	r.Body = received{r.Body, body}
+	r.Body = &received{r.Body, body}
 	return false, nil
 }
 

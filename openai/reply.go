@@ -19,12 +19,13 @@ type reply struct {
 	generation      *baton.Stream
 	request         *request
 	tokenizer       model.Tokenizer
+	spill           spill
 }
 
 func newReply(r *request, modelName, version string, generation *baton.Stream, tokenizer model.Tokenizer) reply {
 	p := reply{
 		tokenIDs: r.tokenIDs, continuousUsage: r.continuousUsage || !r.stream, promptTokens: len(r.Prompt),
-		generation: generation, request: r, tokenizer: tokenizer,
+		generation: generation, request: r, tokenizer: tokenizer, spill: keepAll,
 	}
 	prefix, object := "chatcmpl-", "chat.completion"
 	switch {

@@ -55,6 +55,7 @@ func (c *completion) sendWholeResponse(ctx context.Context, w http.ResponseWrite
 		chunk = data[:0]
 		if malformed == nil {
 			_, malformed = c.response.Append(nil, data)
+			c.hold(0)
 		}
 	}
 	finish, last, err := c.collect(ctx, func(_ model.Token, next piece) { add(c.reply.appendChoice(chunk, next, nil, "", c.count)) })
@@ -65,7 +66,9 @@ func (c *completion) sendWholeResponse(ctx context.Context, w http.ResponseWrite
 	add(c.reply.appendUsageChunk(chunk, c.count))
 	add([]byte("[DONE]"))
 	if malformed == nil {
-		writeJSON(w, http.StatusOK, c.response.Whole())
+		whole := c.response.Whole()
+		c.hold(cap(whole))
+		writeJSON(w, http.StatusOK, whole)
 	}
 	return malformed
 }

@@ -3,7 +3,8 @@
 // A request passes through these files in turn: listener.go bounds connections, turns.go paces a crowd,
 // access.go decides who may ask, intake.go refuses what there is no CPU to read, body.go reads within
 // the key's share of memory (shares.go), request.go parses in turn (parsing.go), with declared.go for the model's own fields,
-// and complete.go starts the generation, unless relay.go has passed a resume on. Its tokens become pieces in reading.go, and JSON in reply.go
+// and complete.go starts the generation, unless relay.go has passed a resume on. memory.go charges for what it keeps.
+// Its tokens become pieces in reading.go, and JSON in reply.go
 // and details.go, which stream.go sends with the help of writers.go,
 // no faster than throttle.go finds that the network carries them. That last part runs for every token, so
 // it does not allocate, use reflection or, unless the network is full, touch a timer.
@@ -71,6 +72,7 @@ type Server struct {
 
 	access          *access
 	bodies          *bodies
+	kept            resource
 	connections     *connections
 	connectionLimit func() int
 	mayParse        func(*account) bool
@@ -104,6 +106,7 @@ func NewServer(config Config) *Server {
 		spelling:    sync.OnceValue(func() string { return digestTexts(config.Tokenizer, spec.Vocabulary) }),
 		access:      newAccess(config.APIKeys, issued),
 		bodies:      newBodies(spec.MaxPositions),
+		kept:        resource{newPool(keptBudget), newPool(keptBudget)},
 		connections: newConnections(logger),
 		intake:      newIntake(),
 		errors:      statuses.New(http.StatusBadRequest, http.StatusUnauthorized, http.StatusNotFound, http.StatusTooManyRequests, http.StatusServiceUnavailable),

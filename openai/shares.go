@@ -7,9 +7,11 @@ type pool struct{ *shares.Pool[*tally] }
 
 func newPool(capacity int64) *pool { return &pool{shares.New[*tally](capacity)} }
 
-func (p *pool) take(a *account, amount int64) bool {
-	return p.Take(shares.Holder[*tally]{Key: a.tally, Weight: a.weight, Alone: a.alone}, amount)
+func (a *account) holder() shares.Holder[*tally] {
+	return shares.Holder[*tally]{Key: a.tally, Weight: a.weight, Alone: a.alone}
 }
+
+func (p *pool) take(a *account, amount int64) bool { return p.Take(a.holder(), amount) }
 
 func (p *pool) give(a *account, amount int64) { p.Give(a.tally, amount) }
 

@@ -24,6 +24,10 @@ const timerGrain = 100 * time.Millisecond
 // inStep shortens a wait of at least timerGrain, so that it ends together with others.
 func inStep(wait time.Duration) time.Duration { return wait - (clock.Now()+wait)%timerGrain }
 
+// eagerTokens is the most that a shared writer formats for a stream at once. It cannot wait, so what the socket
+// does not take stays in memory, at hundreds of times the tokens' size.
+const eagerTokens = 64
+
 const dataField = "data: "
 
 // eventStream sends a completion as server-sent events. The shared [writers] send its tokens while
@@ -50,20 +54,17 @@ type eventStream struct {
 	last piece // the ending's
 }
 
-// sendStream accepts the request, and sends its tokens and its ending.
-func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, writers *writers) {
+// sendStream accepts the request, and sends some opening lines, its tokens and its ending.
+func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, opening []byte, writers *writers) {
 	setStreamHeaders(w, "text/event-stream")
 	if c.Resumable {
 		w.Header().Set(startHeader, string(c.generation.AppendCursor(nil, c.count)))
 	}
 	s := &eventStream{
 		wake: make(chan struct{}, 1), completion: c, writers: writers,
-		w: w, conn: connectionOf(ctx), began: time.Now(),
+		w: w, conn: connectionOf(ctx), buffer: opening, began: time.Now(),
 	}
 	s.mu.Lock() // and not released at the end, which keeps the writers off a finished reply
-	if c.sendsPrompt {
-		_, _ = w.Write(appendPromptLines(nil, c.Prompt)) // a failure shows in open
-	}
 	if c.chat && len(c.Seen) == 0 {
 		s.endEvent(s.reply.appendRole(s.beginEvent()))
 	}
@@ -132,10 +133,14 @@ func (s *eventStream) sendNews() {
 	if s.ended() {
 		return
 	}
-	before := s.count
-	reason, last, err := s.advance(s.writers.throttle.ration.most(), s.addToken)
+	before, most := s.count, s.writers.throttle.ration.most()
+	rationed := !s.conn.eager || most <= eagerTokens
+	if !rationed {
+		most = eagerTokens
+	}
+	reason, last, err := s.advance(most, s.addToken)
 	s.reason, s.err = reason, err
-	s.writers.throttle.ration.count(s.count-before, s.hasMore)
+	s.writers.throttle.ration.count(s.count-before, s.hasMore && rationed)
 	if s.hasMore && !s.ended() {
 		s.writers.rejoin(s)
 	}
@@ -242,6 +247,7 @@ func (s *eventStream) finish() {
 	}
 	s.endEvent(append(s.beginEvent(), "[DONE]"...))
 	s.noteSent()
+	s.hold(cap(s.buffer))
 	if _, err := s.w.Write(s.buffer); err == nil {
 		s.noteEnding(nil)
 	}
@@ -256,9 +262,10 @@ func (s *eventStream) fail() {
 
 // open sends the headers and what is in the buffer, and leaves net/http's own buffers empty.
 func (s *eventStream) open() {
+	s.hold(cap(s.buffer))
 	_, err := s.w.Write(s.buffer)
 	s.broken = err != nil || http.NewResponseController(s.w).Flush() != nil
-	s.buffer = s.buffer[:0]
+	s.emptyBuffer()
 }
 
 // send writes the buffer as a chunk of the body, which over HTTP/1.1 is always chunked.
@@ -266,8 +273,15 @@ func (s *eventStream) send() {
 	if len(s.buffer) > 0 && !s.broken {
 		s.noteSent()
 		s.buffer = chunk.Wrap(s.buffer)
+		s.hold(cap(s.buffer))
 		_, err := s.conn.Write(s.buffer)
 		s.broken = err != nil
 	}
-	s.buffer, s.sentAt = s.buffer[:0], time.Since(s.began)
+	s.emptyBuffer()
+	s.sentAt = time.Since(s.began)
+}
+
+func (s *eventStream) emptyBuffer() {
+	s.buffer = chunk.Reuse(s.buffer)
+	s.hold(cap(s.buffer) + cap(s.conn.backlog))
 }

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"fernhollow.example/baton/internal/base/shares"
 	"fernhollow.example/baton/internal/http/connlimit"
 	"fernhollow.example/baton/internal/http/resume"
 )
@@ -18,7 +17,7 @@ import (
 const (
 	// maxBodyBytes is the most that any gateway takes, and maxSeenBytes what it lets a resume add.
 	maxBodyBytes, maxSeenBytes = 32 << 20, 12<<20 + 16<<10
-	// bodyBudget bounds the bodies of the running requests, which are kept for resuming. The first
+	// bodyBudget bounds what the running requests hold: their bodies, for resuming, and their replies. The first
 	// smallBody bytes of each are outside it, so ordinary requests get through while large ones are refused.
 	bodyBudget = 512 << 20
 	smallBody  = 16 << 10
@@ -28,7 +27,7 @@ const (
 )
 
 var (
-	errBodyBudget = newError(http.StatusTooManyRequests, "overloaded", "overloaded: the proxy holds too many large requests")
+	errBodyBudget = newError(http.StatusTooManyRequests, "overloaded", "overloaded: the proxy holds too many large requests and replies")
 	errTooLarge   = newError(http.StatusRequestEntityTooLarge, "request_too_large", "the request body is over the limit of %d bytes", maxBodyBytes)
 )
 
@@ -67,22 +66,22 @@ func beginBody(w http.ResponseWriter, r *http.Request) (*body, error) {
 	return b, explainBody(err)
 }
 
-// finish reads the rest, unzipped, and charges it to a meter.
-func (b *body) finish(m *meter) (err error) {
-	if b.large {
-		m.Reader = io.MultiReader(bytes.NewReader(b.bytes), b)
+// finish returns all of it, unzipped, and charges that to a tab.
+func (b *body) finish(memory *tab) (all []byte, err error) {
+	if all = b.bytes; b.large {
+		m := &meter{Reader: io.MultiReader(bytes.NewReader(b.bytes), b), memory: memory, limit: bodyLimit(b.r)}
 		if b.gzipped {
 			b.r.Header.Del("Content-Encoding")
 			m.Reader, err = gzip.NewReader(m.Reader)
 		}
 		if err == nil {
-			b.bytes, err = io.ReadAll(m)
+			all, err = io.ReadAll(m)
 		}
 	}
 	if err == nil {
 		connlimit.KeepAlive(b.w, b.r)
 	}
-	return explainBody(err)
+	return all, explainBody(err)
 }
 
 // Read reads what the client sends, within the limits on time.
@@ -109,10 +108,8 @@ func explainBody(err error) error {
 // meter charges a body to the budget as it arrives, so a Content-Length alone reserves nothing.
 type meter struct {
 	io.Reader
-	budget        *shares.Pool[keyDigest]
-	holder        shares.Holder[keyDigest]
-	limit         int64
-	read, charged int64
+	memory      *tab
+	limit, read int64
 }
 
 func (m *meter) Read(p []byte) (int, error) {
@@ -120,13 +117,8 @@ func (m *meter) Read(p []byte) (int, error) {
 	if m.read += int64(n); m.read > m.limit {
 		return 0, errTooLarge
 	}
-	if owed := m.read - smallBody - m.charged; owed > 0 {
-		if !m.budget.Take(m.holder, owed) {
-			return 0, errBodyBudget
-		}
-		m.charged += owed
+	if !m.memory.Reserve(int(m.read)) {
+		return 0, errBodyBudget
 	}
 	return n, err
 }
-
-func (m *meter) release() { m.budget.Give(m.holder.Key, m.charged) }

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 )
@@ -132,5 +133,42 @@ func TestEverySpellingOfAKeyHasOneShare(t *testing.T) {
 		if holder(text) != holder("Bearer a") || holder(text) == holder("Bearer b") {
 			t.Errorf("%q is another key", text)
 		}
+	}
+}
+
+func TestWhatAReplyWillKeepCountsAgainstItsKey(t *testing.T) {
+	t.Parallel()
+	for _, body := range []string{
+		`{"model":"fake","messages":[],"logprobs":true,"top_logprobs":20,"max_tokens":100}`,
+		`{"model":"fake","prompt":"Hi","logprobs":20,"max_tokens":100}`,
+		`{"model":"fake","prompt":"Hi","seen_token_ids":[` + strings.Repeat("0,", 7000) + `0]}`,
+		`{"model":"fake","input":"Hi","instructions":"` + strings.Repeat("x", 50_000) + `"}`,
+	} {
+		release, arrived := make(chan struct{}), make(chan int, 1)
+		server, proxy := start(t, scripted(t, func(w http.ResponseWriter, r *http.Request) {
+			arrived <- http.StatusOK
+			endsAt(release)(w, r)
+		}))
+		server.bodies.Resize(1 << 20)
+		var all sync.WaitGroup
+		send := func(key, body string) int {
+			refused := make(chan int, 1)
+			all.Go(func() { refused <- post(t, proxy, body, "Authorization", "Bearer "+key).status })
+			select {
+			case status := <-arrived:
+				return status
+			case status := <-refused:
+				return status
+			}
+		}
+		for range 20 {
+			send("greedy", body)
+		}
+		greedy, modest := send("greedy", body), send("modest", ask(prompt)+strings.Repeat(" ", 3*smallBody))
+		if greedy != http.StatusTooManyRequests || modest != http.StatusOK {
+			t.Errorf("%.60s: the greedy key gets %d, and the modest one %d", body, greedy, modest)
+		}
+		close(release)
+		all.Wait()
 	}
 }

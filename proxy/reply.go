@@ -76,16 +76,23 @@ func failureReply(failed *resume.FailedError) *resume.Reply {
 	return reply
 }
 
-func writeReply(w http.ResponseWriter, reply *resume.Reply) {
+// writeReply sends a reply, whose body follows any earlier parts.
+func writeReply(w http.ResponseWriter, reply *resume.Reply, parts ...[]byte) {
 	maps.Copy(w.Header(), endToEnd(reply.Header))
 	if reply.Status == http.StatusServiceUnavailable {
 		// A load balancer moves only new connections, so a client that kept this one would be refused again.
 		w.Header().Set("Connection", "close")
 	}
-	if len(reply.Body) > 0 {
-		w.Header().Set("Content-Length", strconv.Itoa(len(reply.Body)))
+	parts, length := append(parts, reply.Body), 0
+	for _, part := range parts {
+		length += len(part)
+	}
+	if length > 0 {
+		w.Header().Set("Content-Length", strconv.Itoa(length))
 	}
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stallLimit)) // a failure shows in the write
 	w.WriteHeader(reply.Status)
-	_, _ = w.Write(reply.Body) // a client that has left needs no answer
+	for _, part := range parts {
+		_, _ = w.Write(part) // a client that has left needs no answer
+	}
 }

@@ -17,6 +17,9 @@ type completion struct {
 	chat, stream, resumable, tokenIDs bool
 
 	response *responses.Reply // translates the stream, if the client asked for a response
+
+	memory      *tab
+	likelyReply int // the bytes that are reserved for writing the reply
 }
 
 // parseCompletion reads only the members that decide the answer's form, and leaves the others as
@@ -58,6 +61,7 @@ func parseCompletion(r resume.Request, earlier *prompts) (*completion, bool) {
 			return nil, false
 		}
 		members["stream_options"] = json.RawMessage(`{"include_usage":true}`)
+		c.likelyReply = likelyLogprobBytes(members, c.chat)
 	}
 	c.Route = resume.Route{Model: modelIn(members), Conversation: conversationOf(r.Header, members, earlier.conversation)}
 	c.Body = jsonobject.Append(make([]byte, 0, len(r.Body)+64), members)

@@ -29,6 +29,7 @@ func (c *completion) wholeResponse(events *resume.Stream) ([]byte, error) {
 		if _, err := c.appendResponseEvents(nil, event.Data); err != nil {
 			return nil, err
 		}
+		c.hold(events, 0)
 	}
 	if !errors.Is(err, io.EOF) {
 		return nil, err

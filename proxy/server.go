@@ -190,12 +190,13 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	meter := &meter{budget: s.bodies, holder: holderOf(r.Header), limit: bodyLimit(r)}
-	defer meter.release()
-	if err := body.finish(meter); err != nil {
+	memory := s.bodies.Open(holderOf(r.Header), smallBody)
+	defer memory.Close()
+	all, err := body.finish(&memory)
+	if err != nil {
 		return err
 	}
-	return s.relay(w, r, body.bytes)
+	return s.relay(w, r, all, &memory)
 }
 
 // admit gives a request its place, within its API key's share.
@@ -232,7 +233,7 @@ func (s *Server) probe(w http.ResponseWriter, r *http.Request) error {
 }
 
 // relay answers a request under /v1. It returns an error only if it has sent nothing.
-func (s *Server) relay(w http.ResponseWriter, r *http.Request, body []byte) error {
+func (s *Server) relay(w http.ResponseWriter, r *http.Request, body []byte, memory *tab) error {
 	request := resume.Request{Method: r.Method, Path: r.URL.EscapedPath(), Header: s.onwardHeader(r), Body: body}
 	if r.Method == http.MethodGet && strings.TrimSuffix(r.URL.Path, "/") == modelsPath {
 		return s.listModels(r.Context(), w, request)
@@ -248,6 +249,10 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, body []byte) erro
 	if c.stream && !r.ProtoAtLeast(1, 1) {
 		w.Header().Set("Upgrade", "HTTP/1.1")
 		return errOldHTTP
+	}
+	request.Body = nil // the completion has its own
+	if err := c.reserve(memory); err != nil {
+		return err
 	}
 	events, err := s.gateways.Open(r.Context(), c.Generation)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"fernhollow.example/baton/internal/http/chunk"
 	"fernhollow.example/baton/internal/http/connlimit"
 	"fernhollow.example/baton/internal/http/lastchunk"
 	"fernhollow.example/baton/internal/http/resume"
@@ -28,6 +29,7 @@ const (
 // waits for a later one.
 type eventWriter struct {
 	*completion
+	events *resume.Stream
 	buffer []byte
 
 	mu      sync.Mutex // held by whoever is writing
@@ -45,7 +47,7 @@ func sendStream(w http.ResponseWriter, r *http.Request, c *completion, events *r
 	if !c.resumable {
 		w.Header().Del(resume.StartHeader)
 	}
-	e := &eventWriter{completion: c, w: w, conn: connlimit.Of(r), control: http.NewResponseController(w)}
+	e := &eventWriter{completion: c, events: events, w: w, conn: connlimit.Of(r), control: http.NewResponseController(w)}
 	e.send(nil)
 	events.BeforeWait = e.flush
 	if c.response == nil { // a response's events take so long to make that other streams must not wait for them
@@ -59,6 +61,7 @@ func sendStream(w http.ResponseWriter, r *http.Request, c *completion, events *r
 		e.flush()
 		panic(http.ErrAbortHandler) // the SDKs take a clean end for success
 	}
+	e.hold(events, cap(e.buffer))
 	e.write(e.buffer) // net/http adds the body's end to the same packet, so the client keeps its connection
 }
 
@@ -108,9 +111,11 @@ func (e *eventWriter) appendEvent(event resume.Event) {
 
 func (e *eventWriter) flush() {
 	if len(e.buffer) > 0 {
+		e.hold(e.events, cap(e.buffer))
 		e.send(e.buffer)
-		e.buffer = e.buffer[:0]
+		e.buffer = chunk.Reuse(e.buffer)
 	}
+	e.hold(e.events, cap(e.buffer))
 }
 
 func (e *eventWriter) send(lines []byte) {

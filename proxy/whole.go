@@ -19,7 +19,8 @@ type whole struct {
 	head, finish, usage []byte
 	text, reasoning     []byte // the insides of JSON strings
 	calls               []toolCall
-	logprobs            *logprobs
+	logprobs            *logprobs[longList]
+	size                int // of all that grows
 }
 
 type toolCall struct {
@@ -29,12 +30,12 @@ type toolCall struct {
 }
 
 // logprobs has the lists of a chat, or those of a completion.
-type logprobs struct {
-	Content items
-	Tokens  items
-	Values  items `json:"token_logprobs"`
-	Top     items `json:"top_logprobs"`
-	Offsets items `json:"text_offset"`
+type logprobs[List any] struct {
+	Content List
+	Tokens  List
+	Values  List `json:"token_logprobs"`
+	Top     List `json:"top_logprobs"`
+	Offsets List `json:"text_offset"`
 }
 
 // sendWhole answers a request that is not streamed.
@@ -47,6 +48,7 @@ func sendWhole(w http.ResponseWriter, c *completion, events *resume.Stream) erro
 	if c.response != nil {
 		body, err := c.wholeResponse(events)
 		if err == nil {
+			c.hold(events, cap(body))
 			writeReply(w, newReply(http.StatusOK, body))
 		}
 		return err
@@ -57,6 +59,7 @@ func sendWhole(w http.ResponseWriter, c *completion, events *resume.Stream) erro
 		if err := answer.add(event.Data); err != nil {
 			return err
 		}
+		c.hold(events, answer.size)
 	}
 	switch {
 	case !errors.Is(err, io.EOF):
@@ -64,7 +67,9 @@ func sendWhole(w http.ResponseWriter, c *completion, events *resume.Stream) erro
 	case answer.head == nil || answer.usage == nil:
 		return fmt.Errorf("%w: it lacks a finish reason or the usage", resume.ErrMalformed)
 	}
-	writeReply(w, newReply(http.StatusOK, answer.object(c, events.Seen()[len(c.Seen):])))
+	parts, end := answer.object(c, events.Seen()[len(c.Seen):])
+	c.hold(events, answer.size+cap(parts[0])+cap(end))
+	writeReply(w, newReply(http.StatusOK, end), parts...)
 	return nil
 }
 
@@ -78,7 +83,7 @@ func (a *whole) add(data []byte) error {
 				Reasoning quoted     `json:"reasoning_content"`
 				Calls     []toolCall `json:"tool_calls"`
 			}
-			Logprobs *logprobs
+			Logprobs *logprobs[items]
 			Finish   quoted `json:"finish_reason"`
 		}
 	}
@@ -88,6 +93,7 @@ func (a *whole) add(data []byte) error {
 	choice := chunk.Choices[0]
 	a.text = append(append(a.text, choice.Text...), choice.Delta.Content...)
 	a.reasoning = append(a.reasoning, choice.Delta.Reasoning...)
+	a.size += len(choice.Text) + len(choice.Delta.Content) + len(choice.Delta.Reasoning)
 	a.addCalls(choice.Delta.Calls)
 	a.addLogprobs(choice.Logprobs)
 	a.usage = chunk.Usage
@@ -101,6 +107,7 @@ func (a *whole) add(data []byte) error {
 
 func (a *whole) addCalls(pieces []toolCall) {
 	for _, piece := range pieces {
+		a.size += len(piece.ID) + len(piece.Function.Name) + len(piece.Function.Arguments)
 		if last := len(a.calls) - 1; last >= 0 && a.calls[last].Index == piece.Index {
 			a.calls[last].Function.Arguments = append(a.calls[last].Function.Arguments, piece.Function.Arguments...)
 		} else {
@@ -109,18 +116,18 @@ func (a *whole) addCalls(pieces []toolCall) {
 	}
 }
 
-func (a *whole) addLogprobs(more *logprobs) {
+func (a *whole) addLogprobs(more *logprobs[items]) {
 	if more == nil {
 		return
 	}
 	if a.logprobs == nil {
-		a.logprobs = new(logprobs)
+		a.logprobs = new(logprobs[longList])
 	}
-	a.logprobs.Content.add(more.Content)
-	a.logprobs.Tokens.add(more.Tokens)
-	a.logprobs.Values.add(more.Values)
-	a.logprobs.Top.add(more.Top)
-	a.logprobs.Offsets.add(more.Offsets)
+	a.size += a.logprobs.Content.add(more.Content)
+	a.size += a.logprobs.Tokens.add(more.Tokens)
+	a.size += a.logprobs.Values.add(more.Values)
+	a.size += a.logprobs.Top.add(more.Top)
+	a.size += a.logprobs.Offsets.add(more.Offsets)
 }
 
 func (a *whole) appendMessage(dst []byte) []byte {
@@ -147,26 +154,33 @@ func (a *whole) appendMessage(dst []byte) []byte {
 	return append(dst, '}')
 }
 
-func (a *whole) object(c *completion, tokens []model.Token) []byte {
+// object returns the reply as some parts and an end, so that its long lists need no copy.
+func (a *whole) object(c *completion, tokens []model.Token) (parts [][]byte, end []byte) {
 	object := fmt.Appendf(nil, `%s"choices":[{"index":0,`, a.head)
 	if c.chat {
 		object = a.appendMessage(object)
 	} else {
 		object = fmt.Appendf(object, `"text":"%s"`, a.text)
 	}
+	parts = append(parts, object)
+	list := func(opening string, l longList) { parts = append(append(parts, []byte(opening)), l...) }
 	switch l := a.logprobs; {
 	case l == nil:
-		object = append(object, `,"logprobs":null`...)
+		end = []byte(`,"logprobs":null`)
 	case c.chat:
-		object = fmt.Appendf(object, `,"logprobs":{"content":[%s],"refusal":null}`, l.Content)
+		list(`,"logprobs":{"content":[`, l.Content)
+		end = []byte(`],"refusal":null}`)
 	default:
-		object = fmt.Appendf(object, `,"logprobs":{"tokens":[%s],"token_logprobs":[%s],"top_logprobs":[%s],"text_offset":[%s]}`,
-			l.Tokens, l.Values, l.Top, l.Offsets)
+		list(`,"logprobs":{"tokens":[`, l.Tokens)
+		list(`],"token_logprobs":[`, l.Values)
+		list(`],"top_logprobs":[`, l.Top)
+		list(`],"text_offset":[`, l.Offsets)
+		end = []byte(`]}`)
 	}
 	if c.tokenIDs {
-		object = fmt.Appendf(object, `,"token_ids":[%s]`, resume.AppendTokens(nil, tokens))
+		end = fmt.Appendf(end, `,"token_ids":[%s]`, resume.AppendTokens(nil, tokens))
 	}
-	return fmt.Appendf(object, `,"finish_reason":"%s"}],"usage":%s}`, a.finish, a.usage)
+	return parts, fmt.Appendf(end, `,"finish_reason":"%s"}],"usage":%s}`, a.finish, a.usage)
 }
 
 // quoted is the inside of a JSON string, escapes and all. Any other value leaves it nil.
@@ -194,4 +208,27 @@ func (l *items) add(more items) {
 		*l = append(*l, ',')
 	}
 	*l = append(*l, more...)
+}
+
+// longList is the inside of a JSON array, in blocks, so that it grows without copying.
+type longList [][]byte
+
+const blockBytes = 16 << 10
+
+// add returns how much memory the list has gained.
+func (l *longList) add(more items) (gained int) {
+	if len(more) == 0 {
+		return 0
+	}
+	if len(*l) == 0 {
+		*l = append(*l, more)
+		return cap(more)
+	}
+	if last := (*l)[len(*l)-1]; cap(last)-len(last) <= len(more) {
+		gained = max(min(2*cap(last), blockBytes), 1+len(more))
+		*l = append(*l, make([]byte, 0, gained))
+	}
+	last := &(*l)[len(*l)-1]
+	*last = append(append(*last, ','), more...)
+	return gained
 }

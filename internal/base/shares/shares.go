@@ -16,7 +16,8 @@ type Pool[K comparable] struct {
 	mu             sync.Mutex
 	capacity, used int64
 	holdings       map[K]holding
-	weights        float64 // of the keys that hold something
+	debts          map[K]int64 // see [Tab.Hold]
+	weights        float64     // of the keys that hold something
 }
 
 // Holder is a key that takes from a pool.
@@ -34,17 +35,18 @@ type holding struct {
 
 // New returns a pool that is all free.
 func New[K comparable](capacity int64) *Pool[K] {
-	return &Pool[K]{capacity: capacity, holdings: map[K]holding{}}
+	return &Pool[K]{capacity: capacity, holdings: map[K]holding{}, debts: map[K]int64{}}
 }
 
 // Take reports whether the holder got the amount.
 func (p *Pool[K]) Take(h Holder[K], amount int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	held, free := p.holdings[h.Key], p.capacity-p.used
+	held, debt := p.holdings[h.Key], p.debts[h.Key]
+	free := p.capacity - p.used - debt
 	weights := p.weights - held.weight + h.Weight
-	withinShare := h.Alone || float64(held.amount) <= lending*float64(free-amount)*h.Weight/weights
-	nearlyEmpty := lending*(p.used+amount) <= free-amount // or a very light key would be refused with nobody to gain
+	withinShare := h.Alone || float64(held.amount+debt) <= lending*float64(free-amount)*h.Weight/weights
+	nearlyEmpty := lending*(p.used+debt+amount) <= free-amount // or a very light key would be refused with nobody to gain
 	if amount > free || !withinShare && !nearlyEmpty {
 		return false
 	}
@@ -68,6 +70,15 @@ func (p *Pool[K]) Give(key K, amount int64) {
 	p.weights -= held.weight
 	if len(p.holdings) == 0 {
 		p.weights = 0 // or rounding errors would add up
+	}
+}
+
+// owe changes a key's debt, which counts as taken for that key, and as free for all others.
+func (p *Pool[K]) owe(key K, change int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.debts[key] += change; p.debts[key] == 0 {
+		delete(p.debts, key)
 	}
 }
 

@@ -27,3 +27,14 @@ func Unwrap(chunk []byte) []byte {
 	}
 	return data
 }
+
+// keptBytes is the largest buffer that a stream keeps between writes.
+const keptBytes = 24 << 10
+
+// Reuse empties a buffer that has been written. It drops a large one, which a stream seldom needs twice.
+func Reuse(buffer []byte) []byte {
+	if cap(buffer) > keptBytes {
+		return nil
+	}
+	return buffer[:0]
+}

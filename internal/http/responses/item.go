@@ -40,7 +40,7 @@ func (r *Reply) openItem(it *item) *item {
 }
 
 func (r *Reply) extend(it *item, text string) {
-	it.text = append(it.text, text...)
+	it.text, r.size = append(it.text, text...), r.size+len(text)
 	if text != "" && r.Stream {
 		r.emit(it.kind.textEvents+".delta", it.textEvent("delta", text))
 	}

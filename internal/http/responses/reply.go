@@ -22,7 +22,8 @@ type Reply struct {
 	// reasoned counts the tokens of reasoning, and unspelt those since the last that had any text.
 	reasoned, unspelt int
 
-	events   []byte // not yet handed over
+	size     int
+	events   []byte // the caller's, during Append
 	sequence int
 }
 
@@ -78,10 +79,23 @@ type chatUsage struct {
 // Append takes the data of a chat's next event: a chunk, an error or [DONE]. It appends the events
 // that follow from it to dst, if the client wants events. data may lie in dst's spare capacity.
 func (r *Reply) Append(dst, data []byte) ([]byte, error) {
-	r.events = r.events[:0]
-	err := r.add(data)
-	return append(dst, r.events...), err
+	r.events = dst
+	err := r.add(data) // which has read all of data before it writes
+	dst, r.events = r.events, nil
+	return dst, err
 }
+
+// Size returns the bytes that are kept for the ending: the fields that it repeats, and the output so far.
+// It is 0 for a nil reply.
+func (r *Reply) Size() int {
+	if r == nil {
+		return 0
+	}
+	return r.size
+}
+
+// OpeningSize returns about how large the first events will be. Two of them repeat those fields.
+func (r *Reply) OpeningSize() int { return 2 * r.Size() }
 
 // Whole returns the response, once [Reply.Append] has taken [DONE].
 func (r *Reply) Whole() []byte { return encode(r.response) }

@@ -99,6 +99,7 @@ func Translate(members map[string]json.RawMessage) (map[string]json.RawMessage, 
 	if raw := t.chat["parallel_tool_calls"]; raw != nil {
 		echo.Parallel = raw
 	}
+	t.reply.size = len(members["instructions"]) + len(echo.Tools) + len(echo.ToolChoice) + len(echo.Metadata)
 	return t.chat, t.reply, nil
 }
 

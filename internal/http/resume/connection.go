@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -47,6 +48,9 @@ func (c *connection) send(r *Request) error {
 	if err != nil {
 		return err
 	}
+	if len(r.Body) > smallBody {
+		defer lendBody(request, r.Body)()
+	}
 	if r.Header != nil {
 		request.Header = r.Header.Clone() // a client with cookies adds to it
 	}
@@ -66,6 +70,21 @@ func (c *connection) send(r *Request) error {
 		return err
 	}
 	return reply
+}
+
+// smallBody is the size up to which net/http can send a body in one write with its headers, if it knows the reader's type.
+const smallBody = 4 << 10
+
+// lendBody lets a request forget its body once that is sent and takeBack is called. net/http keeps a
+// request for as long as its reply runs.
+func lendBody(request *http.Request, body []byte) (takeBack func()) {
+	var lent atomic.Pointer[[]byte]
+	lent.Store(&body)
+	request.GetBody = func() (io.ReadCloser, error) {
+		return io.NopCloser(io.MultiReader(bytes.NewReader(*lent.Load()))), nil // which drops a reader at its end
+	}
+	request.Body, _ = request.GetBody()
+	return func() { lent.Store(new([]byte)) }
 }
 
 func (c *connection) Read(p []byte) (int, error) {

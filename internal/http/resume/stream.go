@@ -123,6 +123,11 @@ func (s *Stream) Header() http.Header { return s.header }
 // Seen returns every token so far. The slice is read-only.
 func (s *Stream) Seen() []model.Token { return s.generation.Seen }
 
+// Size returns the bytes that the stream keeps for a resume.
+func (s *Stream) Size() int {
+	return cap(s.generation.Body) + cap(s.prompt.text) + cap(s.generation.Seen)*model.TokenBytes
+}
+
 // Resumes counts the times that the stream has gone on over a new connection.
 func (s *Stream) Resumes() int { return s.resumes }
 

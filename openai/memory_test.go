@@ -1,0 +1,117 @@
+package openai
+
+import (
+	"bufio"
+	"io"
+	"net/http"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+)
+
+func liveBytes() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // for the pools
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+func postTo(path, body string) string {
+	return strings.Replace(postOf(body), "/v1/completions", path, 1)
+}
+
+// These measure the heap, so they run alone. A shared stream takes only 32 KiB that nobody reads.
+
+func TestAnUnreadReplyIsNotKeptAsJSON(t *testing.T) {
+	f := newCluster(t).start(1).front()
+	for _, request := range []string{
+		postTo(tokenizePath, askf(`"prompt":%v,"return_token_strs":true`, strings.Repeat("\x01", 150_000))),
+		postTo("/v1/chat/completions", ask(hello+`,"max_tokens":1500,"ignore_eos":true,"logprobs":true,"top_logprobs":20`)),
+	} {
+		stream := f.share("").Open()
+		_, _ = io.WriteString(stream, postOf(ask(`"n":1`)))
+		f.answer(stream).body()
+		before := liveBytes()
+		_, _ = io.WriteString(stream, request)
+		reply := f.answer(stream)
+		held := liveBytes() - before
+		if size := len(reply.body()); held > size*3/4 {
+			t.Errorf("%.25s: a reply of %d bytes holds %d", request, size, held)
+		}
+	}
+}
+
+func responseWith(field string, size int) string {
+	return `{"model":"fake","input":"Hi","stream":true,"max_output_tokens":2,` + strings.Replace(field, "TEXT", strings.Repeat(`\u0001`, size/6), 1) + `}`
+}
+
+func TestARunningResponseKeepsOneCopyOfWhatItEchoes(t *testing.T) {
+	const streams = 20
+	c := newCluster(t).start(1)
+	f := c.front()
+	defer c.holdAt(0)()
+	request := responseWith(`"metadata":{"a":"TEXT"}`, 96_000)
+	before := liveBytes()
+	for range streams {
+		events := bufio.NewReader(f.do(http.MethodPost, "/v1/responses", strings.NewReader(request)).Body)
+		for range 2 * 3 { // the lines of the opening
+			_, _ = events.ReadString('\n')
+		}
+	}
+	for began := time.Now(); liveBytes()-before > streams*3*len(request); {
+		if time.Since(began) > 15*time.Second { // the streams would fail at 30 s, and free everything
+			t.Fatalf("each stream holds %d bytes", (liveBytes()-before)/streams)
+		}
+	}
+}
+
+func TestWhatARequestKeepsCountsAgainstItsKeyUntilItEnds(t *testing.T) {
+	t.Parallel()
+	const schema = `{"type":"json_schema","json_schema":{"name":"a","schema":{"description":%v}}}`
+	long := strings.Repeat("x", 50_000)
+	for name, request := range map[string]string{
+		"tokens":       postTo(tokenizePath, askf(`"prompt":%v`, long)),
+		"prompt":       postOf(askf(`"prompt":%v,"stream":true`, long)),
+		"fields":       postTo("/v1/chat/completions", askf(hello+`,"stream":true,"response_format":`+schema, long+long+long)),
+		"metadata":     postTo("/v1/responses", responseWith(`"metadata":{"a":"TEXT"}`, 60_000)),
+		"instructions": postTo("/v1/responses", responseWith(`"instructions":"TEXT"`, 60_000)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t).start(1)
+			f := c.front(withKeys("greedy", "modest"), func(s *Server) { s.kept.common.Resize(1 << 20) })
+			defer c.holdAt(0)()
+			session := f.share("greedy")
+			send := func(key, request string) response {
+				stream := session.Open()
+				_, _ = io.WriteString(stream, from(key, request))
+				return f.answer(stream)
+			}
+			for range 10 {
+				send("greedy", request)
+			}
+			refusal, _ := io.ReadAll(io.LimitReader(send("greedy", request).Body, 100))
+			if !strings.Contains(string(refusal), "unread replies") {
+				t.Errorf("got %s", refusal)
+			}
+			wantSame(t, send("modest", postTo(tokenizePath, askf(`"prompt":%v`, long[:10_000]))).StatusCode, http.StatusOK)
+			session.Close()
+			await(t, "the memory to be given back", func() bool {
+				used, _ := f.kept.common.Usage()
+				return used == 0
+			})
+		})
+	}
+}
+
+func TestAResumeHasMemoryOfItsOwn(t *testing.T) {
+	t.Parallel()
+	f := newCluster(t).start(1).front()
+	request := ask(everything + `,"logprobs":1`)
+	first := f.post(request)
+	first.body()
+	f.kept.common.Resize(0)
+	f.post(request).wantError(http.StatusTooManyRequests, "overloaded")
+	f.post(request, cursorHeader, first.Header.Get(startHeader)).body()
+}

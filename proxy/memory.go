@@ -1,0 +1,58 @@
+package proxy
+
+import (
+	"cmp"
+	"encoding/json"
+	"strconv"
+
+	"fernhollow.example/baton/internal/base/shares"
+	"fernhollow.example/baton/internal/http/resume"
+)
+
+// This file charges a key for what its completions hold beside their bodies.
+
+const (
+	// logprobBytes is the JSON of one log-probability, with a token of seven bytes.
+	logprobBytes = 80
+	// seenBytes is a seen token, and its text in the request to a gateway.
+	seenBytes = 11
+	// These are a gateway's.
+	defaultCompletionTokens, defaultChatTokens = 16, 4096
+	// mostReserved keeps a huge max_tokens from being refused for ever, or hiding the gateway's 400.
+	mostReserved = bodyBudget / 4
+)
+
+type tab = shares.Tab[keyDigest]
+
+// likelyLogprobBytes estimates the log-probabilities of a whole reply. They take a hundred times as much as
+// its text, so they are reserved in advance, and the rest is charged as it comes.
+func likelyLogprobBytes(members map[string]json.RawMessage, chat bool) int {
+	if asked := string(members["logprobs"]); asked == "" || asked == "null" || asked == "false" {
+		return 0
+	}
+	number := func(name string) float64 {
+		value, _ := strconv.ParseFloat(string(members[name]), 64) // the gateway judges it
+		return min(max(value, 0), mostReserved)
+	}
+	top, tokens := number("logprobs"), float64(defaultCompletionTokens)
+	if chat {
+		top, tokens = number("top_logprobs"), defaultChatTokens
+	}
+	tokens = cmp.Or(number("max_completion_tokens"), number("max_tokens"), tokens)
+	return int(min(tokens*(1+top)*logprobBytes, mostReserved))
+}
+
+// reserve gives a completion its memory before any gateway accepts it.
+func (c *completion) reserve(memory *tab) error {
+	c.memory = memory
+	c.likelyReply += c.response.OpeningSize()
+	if !memory.Reserve(cap(c.Body) + cap(c.Seen)*seenBytes + c.response.Size() + c.likelyReply) {
+		return errBodyBudget
+	}
+	return nil
+}
+
+// hold charges for what the completion has grown to, with some bytes of its reply.
+func (c *completion) hold(events *resume.Stream, reply int) {
+	c.memory.Hold(events.Size() + c.response.Size() + max(reply, c.likelyReply))
+}
