@@ -141,7 +141,7 @@ func TestWhatAReplyWillKeepCountsAgainstItsKey(t *testing.T) {
 	for _, body := range []string{
 		`{"model":"fake","messages":[],"logprobs":true,"top_logprobs":20,"max_tokens":100}`,
 		`{"model":"fake","prompt":"Hi","logprobs":20,"max_tokens":100}`,
-		`{"model":"fake","prompt":"Hi","seen_token_ids":[` + strings.Repeat("0,", 7000) + `0]}`,
+		`{"model":"fake","prompt":"Hi","seen_token_ids":[` + strings.Repeat("0,", 20_000) + `0]}`,
 		`{"model":"fake","input":"Hi","instructions":"` + strings.Repeat("x", 50_000) + `"}`,
 	} {
 		release, arrived := make(chan struct{}), make(chan int, 1)
