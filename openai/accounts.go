@@ -2,6 +2,7 @@ package openai
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -25,6 +26,8 @@ type account struct {
 	alone bool
 	// revoked means that the key is no longer listed, and may only resume what was accepted.
 	revoked bool
+	// unknown means that it is revoked, and that its settings are forgotten too.
+	unknown bool
 	*tally
 	*counters
 }
@@ -39,7 +42,12 @@ func newAccount(key Key, tally *tally) *account {
 }
 
 // tally stands for a key in what it holds.
-type tally struct{ parsing parsing }
+type tally struct {
+	parsing parsing
+	// listed ends when the key is removed.
+	listed context.Context
+	unlist context.CancelFunc
+}
 
 // counters are shared by the keys of one name, so that they do not fall when a key is replaced.
 type counters struct {
@@ -48,7 +56,11 @@ type counters struct {
 	promptTokens, cachedTokens, tokens atomic.Uint64
 }
 
-func newTally() *tally { return &tally{parsing: newParsing()} }
+func newTally() *tally {
+	t := &tally{parsing: newParsing()}
+	t.listed, t.unlist = context.WithCancel(context.Background())
+	return t
+}
 
 // accounts are found by their key's digest, so the time of a lookup says nothing about any key.
 type accounts map[[sha256.Size]byte]*account
@@ -68,8 +80,14 @@ func (s *Server) SetKeys(keys []Key) error {
 	return nil
 }
 
-func (a *access) set(keys []Key) {
+// set replaces the keys. With none, nobody gets in. Each unchanged secret stays as it is, if it is listed now.
+func (a *access) set(keys []Key, unchanged ...string) {
 	old, fresh := *a.accounts.Load(), accounts{}
+	for _, secret := range unchanged {
+		if earlier := old[Key{Secret: secret}.digest()]; earlier != nil {
+			keys = append(keys, Key{secret, earlier.name, earlier.weight, earlier.tier})
+		}
+	}
 	for _, key := range keys {
 		digest, next := key.digest(), newAccount(key, nil)
 		next.alone = len(keys) == 1
@@ -81,7 +99,13 @@ func (a *access) set(keys []Key) {
 		fresh[digest] = next
 	}
 	fresh.takeCounters(old)
+	a.earlier.Store(&old)
 	a.accounts.Store(&fresh)
+	for digest, earlier := range old {
+		if fresh[digest] == nil {
+			earlier.unlist()
+		}
+	}
 }
 
 // takeCounters gives each name the counters that it had. A new name gets those of a name that it replaces.

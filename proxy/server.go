@@ -190,12 +190,13 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	meter := &meter{budget: s.bodies, holder: holderOf(r.Header), limit: bodyLimit(r)}
-	defer meter.release()
-	if err := body.finish(meter); err != nil {
+	memory := s.bodies.Open(holderOf(r.Header), smallBody)
+	defer memory.Close()
+	all, err := body.finish(&memory)
+	if err != nil {
 		return err
 	}
-	return s.relay(w, r, body.bytes)
+	return s.relay(w, r, all, &memory)
 }
 
 // admit gives a request its place, within its API key's share.
@@ -232,7 +233,7 @@ func (s *Server) probe(w http.ResponseWriter, r *http.Request) error {
 }
 
 // relay answers a request under /v1. It returns an error only if it has sent nothing.
-func (s *Server) relay(w http.ResponseWriter, r *http.Request, body []byte) error {
+func (s *Server) relay(w http.ResponseWriter, r *http.Request, body []byte, memory *tab) error {
 	request := resume.Request{Method: r.Method, Path: r.URL.EscapedPath(), Header: s.onwardHeader(r), Body: body}
 	if r.Method == http.MethodGet && strings.TrimSuffix(r.URL.Path, "/") == modelsPath {
 		return s.listModels(r.Context(), w, request)
@@ -249,6 +250,10 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, body []byte) erro
 		w.Header().Set("Upgrade", "HTTP/1.1")
 		return errOldHTTP
 	}
+	request.Body = nil // the completion has its own
+	if err := c.reserve(memory); err != nil {
+		return err
+	}
 	events, err := s.gateways.Open(r.Context(), c.Generation)
 	if err != nil {
 		return c.inClientsTerms(err)
@@ -261,7 +266,7 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, body []byte) erro
 	return sendWhole(w, c, events)
 }
 
-// parse returns the completion that a request asks for. If there is none, it sets the request's model.
+// parse returns the completion that a request asks for. If there is none, it sets the request's route.
 func (s *Server) parse(r *http.Request, request *resume.Request) (*completion, error) {
 	if len(request.Body) > smallBody {
 		done, err := s.parsing.await(r.Context(), holderOf(r.Header).Key)
@@ -272,7 +277,7 @@ func (s *Server) parse(r *http.Request, request *resume.Request) (*completion, e
 	}
 	c, ok := parseCompletion(*request, &s.prompts)
 	if !ok {
-		request.Model = modelAskedFor(r.URL.Path, request.Body)
+		request.Route = s.routeOf(r.URL.Path, request.Header, request.Body)
 	}
 	return c, nil
 }
