@@ -53,7 +53,7 @@ def cancelling(shape: torch.Size, dtype: torch.dtype) -> tuple[Tensor, Tensor]:
     """
     outputs, inputs = shape
     random = torch.Generator().manual_seed(0)
-    half = torch.randn(65, inputs // 2, generator=random) * 16
+    half = torch.randn(65, inputs // 2, generator=random, dtype=torch.float32) * 16
     signs = torch.tensor([1] + [-1] * 64).unsqueeze(1)
     terms = torch.cat([half, half * signs, half.new_zeros(65, inputs % 2)], 1)
     terms = terms[:, torch.randperm(inputs, generator=random)].to(dtype)

@@ -56,9 +56,8 @@ def penalized(logits: Tensor, fields: Fields, tokens: Tensor, prompt_length: int
         scores[tokens] = torch.where(seen < 0, seen * penalty, seen / penalty)
     if "frequency_penalty" in fields or "presence_penalty" in fields:
         counts = tokens[prompt_length:].bincount(minlength=len(scores))
-        scores -= counts * fields.get("frequency_penalty", 0) + (counts > 0) * fields.get(
-            "presence_penalty", 0
-        )
+        frequency, presence = fields.get("frequency_penalty", 0), fields.get("presence_penalty", 0)
+        scores -= counts.float() * frequency + (counts > 0).float() * presence
     if biases := fields.get("logit_bias"):
         scores[[int(token) for token in biases]] += scores.new_tensor(list(biases.values()))
     return scores

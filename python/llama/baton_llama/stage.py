@@ -36,7 +36,9 @@ class Stage(Engine[Cache]):
         self.last = stage == model.stages - 1
         config = model.folder.config
         with torch.device("meta"):  # takes no memory
-            self.skeleton = AutoModelForCausalLM.from_config(config, attn_implementation="baton").eval()
+            # Any dtype would become torch's default for a while, also for the process's other stages.
+            self.skeleton = AutoModelForCausalLM.from_config(config, attn_implementation="baton", dtype=None)
+        self.skeleton.eval()
         self.rotations = Rotations(type(self.skeleton.model.rotary_emb)(config), model.dtype, self.device)
         self.group = config.num_attention_heads // config.num_key_value_heads
 

@@ -1,5 +1,6 @@
 """A position's bits depend neither on its batch nor on how its prompt was cut."""
 
+import json
 import random
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -9,10 +10,12 @@ import pytest
 import torch
 from tiny import make_folder
 from torch import Tensor
+from torch.nn.modules.module import register_module_parameter_registration_hook
 
 from baton_engine import Sampling, Step
 from baton_llama import linear
 from baton_llama.model import Llama, Options
+from baton_llama.sampling import penalized
 
 LENGTHS = (601, 70, 3)  # attention takes keys 512 at a time
 SHAPES = {
@@ -80,3 +83,34 @@ def test_tiles_that_add_in_another_order_are_not_used(
 
     monkeypatch.setattr(linear.Product, "__call__", multiply)
     assert linear.like_heights.__wrapped__(torch.Size([16, 200]), dtype, 1) == heights
+
+
+@pytest.fixture
+def narrow_folder(tmp_path: Path) -> Path:
+    """Most models on the Hub say that they are in bfloat16."""
+    config = make_folder(tmp_path / "narrow") / "config.json"
+    config.write_text(json.dumps(json.loads(config.read_text()) | {"dtype": "bfloat16"}))
+    return config.parent
+
+
+def test_a_load_leaves_the_default_dtype_alone(narrow_folder: Path) -> None:
+    seen = set()
+    with register_module_parameter_registration_hook(lambda *_: seen.add(torch.get_default_dtype())):
+        Llama(narrow_folder, 1, Options()).load(0)
+    assert seen == {torch.float32}
+
+
+def test_no_bit_depends_on_the_default_dtype(narrow_folder: Path) -> None:
+    def results() -> object:
+        fields = {"frequency_penalty": 0.3, "presence_penalty": 0.7, "repetition_penalty": 1.1}
+        scores = penalized(torch.ones(4, dtype=torch.float64), fields, torch.tensor([0, 1, 1, 1, 2]), 1)
+        probe = [part.tolist() for part in linear.cancelling(torch.Size([4, 8]), torch.float32)]
+        return scores.tolist(), probe, bits(Llama(narrow_folder, 1, Options()), [512], 1)
+
+    usual = results()
+    torch.set_default_dtype(torch.bfloat16)
+    try:
+        same = results() == usual
+    finally:
+        torch.set_default_dtype(torch.float32)
+    assert same
