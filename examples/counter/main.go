@@ -6,14 +6,16 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"log"
+	"math"
 	"os"
 	"os/signal"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -33,8 +35,8 @@ func main() {
 	names := must(etcd.Open(etcd.Config{Endpoints: os.Args[2:3], TLS: secret.TLS()}))
 	config := endpoint.Config{Directory: names, Transport: tcp.New(tcp.Config{Key: secret})}
 	if os.Args[3] == "serve" {
-		file := must(os.OpenFile(os.Args[4], os.O_CREATE|os.O_WRONLY|os.O_APPEND|os.O_SYNC, 0o600))
-		server := must(call.Serve(ctx, "counter", config, &counter{file: file}))
+		file := must(os.OpenFile(os.Args[4], os.O_CREATE|os.O_RDWR|os.O_APPEND|os.O_SYNC, 0o600))
+		server := must(call.Serve(ctx, "counter", config, &counter{file: file, counts: map[string]int{}}))
 		stop := make(chan os.Signal, 1)
 		signal.Notify(stop, syscall.SIGTERM, os.Interrupt)
 		fmt.Println("serving")
@@ -56,31 +58,49 @@ func main() {
 	}
 }
 
-// counter saves the ids that it has counted, for a crash. A move needs no file.
+// counter saves the ids that it has counted, for a crash. A replaced holder may still add to the file
+// when it wakes. So an id's count comes from its first place in the file, whoever wrote it there.
 type counter struct {
 	sync.Mutex
-	ids  []string
-	file *os.File
+	ids     []string
+	counts  map[string]int
+	file    *os.File
+	counted int64 // bytes of the file
 }
 
 func (c *counter) Handle(_ context.Context, request call.Request) ([]byte, error) {
 	c.Lock()
 	defer c.Unlock()
-	if !slices.Contains(c.ids, request.ID) {
+	if c.counts[request.ID] == 0 {
 		must(fmt.Fprintln(c.file, request.ID))
-		c.ids = append(c.ids, request.ID)
+		must(0, c.catchUp())
 	}
-	return fmt.Append(nil, 1+slices.Index(c.ids, request.ID)), nil
+	return fmt.Append(nil, c.counts[request.ID]), nil
 }
 
 func (c *counter) Snapshot() ([]byte, error) { return []byte(strings.Join(c.ids, "\n")), nil }
 
-func (c *counter) Restore(state []byte) (err error) {
-	if state == nil {
-		state, err = os.ReadFile(c.file.Name())
-	}
-	c.ids = strings.Fields(string(state))
+func (c *counter) Restore(state []byte) error {
+	c.count(state)
+	return c.catchUp()
+}
+
+// catchUp counts the whole lines that the file has gained.
+func (c *counter) catchUp() error {
+	lines, err := io.ReadAll(io.NewSectionReader(c.file, c.counted, math.MaxInt64))
+	lines = lines[:1+bytes.LastIndexByte(lines, '\n')]
+	c.counted += int64(len(lines))
+	c.count(lines)
 	return err
+}
+
+func (c *counter) count(lines []byte) {
+	for id := range strings.FieldsSeq(string(lines)) {
+		if c.counts[id] == 0 {
+			c.ids = append(c.ids, id)
+			c.counts[id] = len(c.ids)
+		}
+	}
 }
 
 func must[T any](value T, err error) T {

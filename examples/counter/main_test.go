@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory/etcd/member"
+	"fernhollow.example/baton/endpoint/call"
 	"fernhollow.example/baton/examples/internal/othermodule"
 	"fernhollow.example/baton/internal/operate/cluster"
 	"fernhollow.example/baton/key"
@@ -82,6 +84,30 @@ func TestCountsEachCallOnceThroughMovesAndKills(t *testing.T) {
 	for count := range calls.Load() {
 		if _, seen := counts.Load(fmt.Sprint(count + 1)); !seen {
 			t.Fatalf("none of %d calls got the count %d", calls.Load(), count+1)
+		}
+	}
+}
+
+func TestAReplacedHoldersWritesChangeNoCount(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "ids")
+	start := func() *counter {
+		c := &counter{file: must(os.OpenFile(path, os.O_CREATE|os.O_RDWR|os.O_APPEND, 0o600)), counts: map[string]int{}}
+		t.Cleanup(func() { _ = c.file.Close() })
+		must(0, c.Restore(nil))
+		return c
+	}
+	add := func(c *counter, id string) string { return string(must(c.Handle(t.Context(), call.Request{ID: id}))) }
+	frozen, next := start(), start()
+	got := map[string]string{"a": add(next, "a")}
+	add(frozen, "a")
+	add(frozen, "b")
+	got["c"] = add(next, "c")
+	got["b"] = add(next, "b")
+	got["d"] = "4"
+	last := start()
+	for id, want := range got {
+		if count := add(last, id); count != want {
+			t.Errorf("after a crash, %s has the count %s, want %s", id, count, want)
 		}
 	}
 }
