@@ -12,6 +12,7 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/base/fifo"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -45,6 +46,8 @@ type Link struct {
 	inbox        [][]byte
 	credit, owed int
 	buffered     int
+	unreceived   fifo.Queue[int] // what each message cost whose credit has not come back
+	received     uint64          // the messages before those
 	dialed       bool
 	confirmed    bool // the dialer's Dial has succeeded
 	peerClosed   bool
@@ -76,7 +79,11 @@ func (l *Link) Send(ctx context.Context, message []byte) error {
 		if closed = l.peerClosed; closed || l.credit < len(message)+overhead {
 			return closed
 		}
+		if l.owed > 0 { // it shares the message's packet
+			l.sendCredit()
+		}
 		l.credit -= len(message) + overhead
+		l.unreceived.Push(len(message) + overhead)
 		l.session.Send([]byte{kindMessage}, message)
 		return true
 	})
@@ -86,10 +93,16 @@ func (l *Link) Send(ctx context.Context, message []byte) error {
 	return err
 }
 
+// Received counts the messages that the peer's Receive is known to have returned. It may lag.
+func (l *Link) Received() (count uint64) {
+	l.endpoint.node.Inspect(func(clock.Time) { count = l.received })
+	return count
+}
+
 // Receive returns the next message, at a moment when the peer's name is certain to have no newer
 // epoch. After the last message of a peer that closed the link, it returns io.EOF.
 func (l *Link) Receive(ctx context.Context) (message []byte, err error) {
-	finished := false
+	finished, waited := false, false
 	err = l.await(ctx, func(now clock.Time) bool {
 		if finished = len(l.inbox) == 0 && l.peerClosed; finished {
 			l.session.Close()
@@ -97,6 +110,10 @@ func (l *Link) Receive(ctx context.Context) (message []byte, err error) {
 			return true
 		}
 		if len(l.inbox) == 0 || !l.session.Proven(now) {
+			if waited && l.owed > 0 { // so that an idle link's peer learns what was received
+				l.sendCredit()
+			}
+			waited = true
 			return false
 		}
 		message, l.inbox[0] = l.inbox[0], nil
@@ -160,10 +177,18 @@ func (l *Link) sendCredit() {
 	l.owed = 0
 }
 
+// takeCredit relies on the peer to give credit back for whole messages, in their order.
+func (l *Link) takeCredit(credit int) {
+	l.credit += credit
+	for ; credit > 0 && l.unreceived.Len() > 0; l.received++ {
+		credit -= l.unreceived.Pop()
+	}
+}
+
 func (l *Link) take(message []byte) error {
 	switch {
 	case len(message) == 5 && message[0] == kindCredit:
-		l.credit += int(binary.LittleEndian.Uint32(message[1:]))
+		l.takeCredit(int(binary.LittleEndian.Uint32(message[1:])))
 	case len(message) == 1 && message[0] == kindEnd:
 		if l.peerClosed = true; l.err != nil {
 			l.session.Close()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"fernhollow.example/baton/endpoint"
@@ -20,12 +21,13 @@ type Client struct {
 
 	mu      sync.Mutex
 	conns   map[string]*conn
+	ended   map[string][]*conn       // those whose replies the name's holder may be keeping
 	dialing map[string]chan struct{} // closed when the dial ends
 }
 
 // NewClient returns a client that calls from self.
 func NewClient(self *endpoint.Endpoint) *Client {
-	return &Client{self: self, conns: map[string]*conn{}, dialing: map[string]chan struct{}{}}
+	return &Client{self: self, conns: map[string]*conn{}, ended: map[string][]*conn{}, dialing: map[string]chan struct{}{}}
 }
 
 // Call sends a body to whoever holds a name, and returns the reply. It waits through moves, and for
@@ -56,6 +58,7 @@ func (c *Client) call(ctx context.Context, name, id string, body []byte) (outcom
 		if to, err = c.connect(ctx, name); err != nil {
 			break
 		}
+		defer to.calls.Done()
 		var p *pending
 		if p, err = to.send(ctx, request{id: id, earlier: sent}, body); err != nil {
 			continue
@@ -72,12 +75,14 @@ func (c *Client) call(ctx context.Context, name, id string, body []byte) (outcom
 	return outcome{}, err
 }
 
-// connect returns the link to a name. One caller at a time dials, and the rest wait for it.
+// connect returns the link to a name, and adds to its calls. One caller at a time dials, and the rest wait for it.
 func (c *Client) connect(ctx context.Context, name string) (*conn, error) {
 	for ctx.Err() == nil {
 		c.mu.Lock()
 		open, dialing := c.conns[name], c.dialing[name]
-		if open == nil && dialing == nil {
+		if open != nil {
+			open.calls.Add(1)
+		} else if dialing == nil {
 			c.dialing[name] = make(chan struct{})
 		}
 		c.mu.Unlock()
@@ -96,7 +101,7 @@ func (c *Client) connect(ctx context.Context, name string) (*conn, error) {
 }
 
 func (c *Client) open(ctx context.Context, name string) (*conn, error) {
-	opened, err := c.dial(ctx, name)
+	link, w, err := c.dial(ctx, name)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	close(c.dialing[name])
@@ -104,33 +109,43 @@ func (c *Client) open(ctx context.Context, name string) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	opened := newConn(link, w.link)
+	opened.calls.Add(1)
 	c.conns[name] = opened
+	c.ended[name] = slices.DeleteFunc(c.ended[name], func(old *conn) bool { return !slices.Contains(w.owed, old.id) })
+	for _, old := range c.ended[name] {
+		go func() {
+			old.calls.Wait()
+			_ = link.Send(context.WithoutCancel(ctx), encode(receipt(old.id), nil)) // or else the next holder asks
+		}()
+	}
 	go func() {
 		opened.read()
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		delete(c.conns, name)
+		c.ended[name] = append(c.ended[name], opened)
 		close(opened.ended)
 	}()
 	return opened, nil
 }
 
-func (c *Client) dial(ctx context.Context, name string) (*conn, error) {
+func (c *Client) dial(ctx context.Context, name string) (*endpoint.Link, welcome, error) {
 	for {
+		var w welcome
 		link, err := c.self.Dial(ctx, name)
 		if err != nil {
-			return nil, err
+			return nil, w, err
 		}
-		var w welcome
 		if _, err = receive(ctx, link, &w); err == nil && w.version != version {
 			err = fmt.Errorf("its holder's calls are of version %d, not %d", w.version, version)
 		}
 		if err == nil {
-			return newConn(link, w.link), nil
+			return link, w, nil
 		}
 		link.Close()
 		if !errors.Is(err, io.EOF) && !errors.Is(err, endpoint.ErrFenced) && !errors.Is(err, endpoint.ErrBroken) {
-			return nil, err
+			return nil, w, err
 		}
 	}
 }

@@ -16,7 +16,8 @@ var errNoReply = errors.New("the link ended with no reply")
 type conn struct {
 	link  *endpoint.Link
 	id    uint64
-	ended chan struct{} // closed once the client has dropped it
+	ended chan struct{}  // closed once the client has dropped it
+	calls sync.WaitGroup // those that were given this conn, until they return
 
 	sending *semaphore.Weighted // keeps requests in the order of their numbers
 	sent    uint64

@@ -2,6 +2,7 @@ package call
 
 import (
 	"fmt"
+	"math"
 	"testing"
 )
 
@@ -12,13 +13,14 @@ func TestAForgottenReplyMakesARetryUnknown(t *testing.T) {
 		"large replies": {maxReplyBytes/MaxBody + 1, MaxBody},
 	} {
 		l, body := newLedger(history{}), make([]byte, later.bytes)
-		link := l.openLink()
+		link := l.openLink(caller{}, func() uint64 { return math.MaxUint64 })
 		for i := range 1 + later.calls {
 			e, _ := l.take(link, request{number: uint64(i + 1), id: fmt.Sprint(i + 1)}, nil)
 			l.finish(e, outcome{answered, body})
+			l.noteSent(link, uint64(i+1))
 		}
 		l = newLedger(newLedger(l.history()).history())
-		next, last := l.openLink(), uint64(1+later.calls)
+		next, last := l.openLink(caller{}, func() uint64 { return 0 }), uint64(1+later.calls)
 		retry := func(number uint64) (*entry, bool) {
 			return l.take(next, request{id: fmt.Sprint(number), earlier: []position{{link, number}}}, nil)
 		}

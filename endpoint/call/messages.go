@@ -8,6 +8,7 @@ import "fernhollow.example/baton/internal/base/codec"
 //	         <------     welcome
 //	request  ------>
 //	         <------     reply, in any order
+//	receipt  ------>     for each of its own links that the welcome lists
 //
 // Each message is its fields, and then its body.
 const version = 1
@@ -32,11 +33,16 @@ func decode(data []byte, m message) (body []byte, err error) {
 type welcome struct {
 	version uint8
 	link    uint64
+	// owed lists the links to earlier holders whose replies are kept for this endpoint. It may be absent.
+	owed []uint64
 }
 
 func (w *welcome) fields(c *codec.Codec) {
 	c.Byte(&w.version)
 	c.Uint64(&w.link)
+	if len(c.Rest()) > 0 {
+		codec.List(c, &w.owed, (*codec.Codec).Uint64)
+	}
 }
 
 // position is a place in the order of one link's requests, from 1.
@@ -48,6 +54,11 @@ type request struct {
 	// earlier is where the client has sent this call before, and got no reply.
 	earlier []position
 }
+
+// receipt says that no call which was sent on a link still waits. It is a request with no id.
+func receipt(link uint64) *request { return &request{earlier: []position{{Link: link}}} }
+
+func (r *request) isReceipt() bool { return r.id == "" && len(r.earlier) == 1 }
 
 func (r *request) fields(c *codec.Codec) {
 	c.Uint64(&r.number)

@@ -2,6 +2,7 @@ package call
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint"
 )
 
@@ -22,7 +24,7 @@ type Server struct {
 	config  endpoint.Config
 	service Service
 	ledger  *ledger
-	// Each change to the ledger is made with a seat. A move takes all seats, so that nothing comes after
+	// Each addition to the ledger is made with a seat. A move takes all seats, so that nothing comes after
 	// what it hands over.
 	seats  *semaphore.Weighted
 	moving sync.Mutex
@@ -30,7 +32,9 @@ type Server struct {
 
 // Serve waits for a name to be free, claims it, and takes over what its last holder has handed on. It
 // returns once calls are being answered. So a second process that calls Serve is a spare.
-// ctx bounds only the start.
+//
+// ctx bounds only the start. Once the last holder has been told that its state is restored, Serve
+// finishes even if ctx ends, since no other process may have that state. To stop then, call Move.
 func Serve(ctx context.Context, name string, config endpoint.Config, service Service) (*Server, error) {
 	self, err := endpoint.Claim(ctx, name, config)
 	if err != nil {
@@ -52,6 +56,7 @@ func (s *Server) Endpoint() *endpoint.Endpoint { return s.self }
 func (s *Server) accept() {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	go s.forgetLostCallers(ctx)
 	for {
 		link, err := s.self.Accept(ctx)
 		if err != nil {
@@ -61,23 +66,45 @@ func (s *Server) accept() {
 	}
 }
 
+// forgetLostCallers ends the inherited debts to callers that can never come back for them.
+func (s *Server) forgetLostCallers(ctx context.Context) {
+	for owed := s.ledger.inherited(); len(owed) > 0; owed = s.ledger.inherited() {
+		for to, links := range owed {
+			if !sleep(ctx, lookEvery) {
+				return
+			}
+			if errors.Is(s.checkHolder(ctx, to.Name, to.Epoch), directory.ErrLost) {
+				for _, link := range links {
+					s.ledger.settle(link)
+				}
+			}
+		}
+	}
+}
+
 // serve answers a client until its link ends. The client sees that end too, so errors go unreported.
 func (s *Server) serve(ctx context.Context, link *endpoint.Link) {
 	defer link.Close()
 	if s.seats.Acquire(ctx, 1) != nil {
 		return
 	}
-	id := s.ledger.openLink()
+	from := caller{link.PeerName(), link.PeerEpoch()}
+	id := s.ledger.openLink(from, func() uint64 { return max(link.Received(), 1) - 1 }) // less the welcome
 	defer s.ledger.closeLink(id)
 	s.seats.Release(1)
-	if link.Send(ctx, encode(&welcome{version, id}, nil)) != nil {
+	if link.Send(ctx, encode(&welcome{version, id, s.ledger.inherited()[from]}, nil)) != nil {
 		return
 	}
 	var replies errgroup.Group
 	replies.SetLimit(maxRunning)
+	var sending sync.Mutex // so that the ledger learns the replies' order
 	for {
 		var r request
 		body, err := receive(ctx, link, &r)
+		if err == nil && r.isReceipt() {
+			s.ledger.settle(r.earlier[0].Link)
+			continue
+		}
 		if err != nil || s.seats.Acquire(ctx, 1) != nil {
 			return
 		}
@@ -90,6 +117,9 @@ func (s *Server) serve(ctx context.Context, link *endpoint.Link) {
 		// Apart from the run, so that a client that reads nothing holds no seat.
 		replies.Go(func() error {
 			o := e.await()
+			sending.Lock()
+			defer sending.Unlock()
+			s.ledger.noteSent(id, r.number)
 			return link.Send(ctx, encode(&reply{r.number, o.Ending}, o.Body))
 		})
 	}
