@@ -126,7 +126,8 @@ func (s Spec) OutBytes(stage int) int {
 //
 // Before a stage takes requests, it warms its engine up with a few calls on made-up input, which
 // may take any time and may fail. Unless the model is [Spec.Inexact], more come between requests, for
-// at most 1% of the time. A stage whose outputs or exported state then differ from its peers' gets no work.
+// at most 1% of the time at the engine's usual speed. A stage whose outputs or exported state then differ
+// from its peers' gets no work.
 type Engine interface {
 	// NewState starts a generation with no positions.
 	NewState(sampling Sampling) State

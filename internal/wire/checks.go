@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -104,6 +105,18 @@ const (
 	MaxConvictions = 1024
 	MaxDeparted    = 1024
 )
+
+// Forgotten stands in a list for the makers that it had no room for, which may be any.
+const Forgotten uint32 = math.MaxUint32
+
+// Through returns the makers of state that has also passed through some more.
+func (m Makers) Through(more ...uint32) Makers {
+	all := m.With(MaxMakers+1, more...)
+	if len(all) <= MaxMakers {
+		return all
+	}
+	return Makers{Forgotten}.With(MaxMakers, all[2:]...)
+}
 
 // With returns the list with those added that it lacks, and no more than a limit in all.
 func (m Makers) With(limit int, more ...uint32) Makers {

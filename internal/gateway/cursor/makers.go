@@ -13,8 +13,8 @@ import (
 // which a machine that computes wrongly took part. They follow the route's holders and standbys. A gateway
 // of the last release takes them for more of those, and so can still pass the resume on.
 
-// maxCursorWords is more than the holders, standbys, makers and build of any generation.
-const maxCursorWords = 6*model.MaxStages + 1
+// maxCursorWords is enough for the holders, standbys, makers and build of any generation.
+const maxCursorWords = 2*model.MaxStages + owner.MaxMakers + 1
 
 // appendMakers adds an even number of words to a cursor's holders, since an odd one at the end is the build.
 func appendMakers(raw []byte, where owner.Whereabouts, stages int) []byte {

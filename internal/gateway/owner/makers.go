@@ -6,6 +6,7 @@ import (
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/model"
 )
 
 // This file follows whose engines a generation rests on, and ends it if one is convicted of computing wrongly.
@@ -31,15 +32,20 @@ func (w Whereabouts) AllMakers() wire.Makers {
 	return slices.Concat(w.Makers, w.Holders[:len(w.Holders)/2])
 }
 
-// maxMakers is how many a generation remembers. Its cursors have them all.
-func maxMakers(stages int) int { return 3*stages + wire.MaxMakers }
+// MaxMakers is how many a generation can name, since its cursors have them all. Beyond that, any conviction ends it.
+const MaxMakers = 4 * model.MaxStages
+
+// anyConvicted reports whether one of some makers may compute wrongly.
+func (o *Owner) anyConvicted(ids ...uint32) bool {
+	return len(o.convicted) > 0 && (o.convicted.HasAny(ids...) || slices.Contains(ids, wire.Forgotten))
+}
 
 // Convicted returns the holders that are known to compute wrongly.
 func (o *Owner) Convicted() wire.Makers { return o.convicted }
 
 // Vouch returns ErrMiscomputed if one of the tokens that a client has seen before a cursor may be wrong.
 func (o *Owner) Vouch(where Whereabouts, seen int) error {
-	if seen > 0 && len(o.convicted) > 0 && o.convicted.HasAny(where.AllMakers()...) {
+	if seen > 0 && o.anyConvicted(where.AllMakers()...) {
 		return ErrMiscomputed
 	}
 	return nil
@@ -59,7 +65,7 @@ func (o *Owner) Convict(makers wire.Makers, now clock.Time) {
 // purge reports whether a generation had a convicted maker, and so has lost its route.
 func (o *Owner) purge(g *Generation, now clock.Time) bool {
 	g.tainted = false
-	convicted := func(m maker) bool { return o.convicted.HasAny(m.id) }
+	convicted := func(m maker) bool { return o.anyConvicted(m.id) }
 	switch {
 	case !slices.ContainsFunc(g.makers, convicted):
 		return false
@@ -87,16 +93,11 @@ func (o *Owner) addMakers(g *Generation, from int, ids ...uint32) (added bool) {
 			g.makers, added = append(g.makers, maker{id, from}), true
 		}
 	}
-	g.tainted = g.tainted || o.convicted.HasAny(ids...)
-	for len(g.makers) > maxMakers(len(g.slots)) {
-		oldest := slices.IndexFunc(g.makers, func(m maker) bool { return !g.runsAt(m.id) })
-		g.makers = slices.Delete(g.makers, oldest, oldest+1)
+	g.tainted = g.tainted || o.anyConvicted(ids...)
+	for len(g.makers) > MaxMakers {
+		g.makers = slices.Replace(g.makers, 0, 2, maker{wire.Forgotten, min(g.makers[0].from, g.makers[1].from)})
 	}
 	return added
-}
-
-func (g *Generation) runsAt(id uint32) bool {
-	return slices.ContainsFunc(g.slots, func(s slot) bool { return s.current != nil && s.current.peer.Maker() == id })
 }
 
 // Maker is the holder's entry in a wire.Makers.
@@ -117,7 +118,9 @@ func (o *Owner) noteMaker(b *Binding) {
 // takeMakers learns who made the state that a binding began with. Tokens may have overtaken that news.
 func (o *Owner) takeMakers(b *Binding, makers wire.Makers) {
 	g := b.generation
-	b.makers = b.makers.With(wire.MaxMakers, makers...)
+	// Only the generation's own state can have passed more holders than it names, and the generation knows those.
+	makers = slices.DeleteFunc(slices.Clone(makers), func(id uint32) bool { return id == wire.Forgotten })
+	b.makers = b.makers.With(MaxMakers, makers...)
 	o.noteReusedMakers(b.stage, makers)
 	if b.role == wire.Current && o.addMakers(g, g.known, makers...) && g.resumable {
 		o.announceRoute(g)

@@ -28,9 +28,10 @@ type probes struct {
 	waiting []askedCheck
 	running *warmup.Probe // for the first of them
 	ranLast bool          // the engine's latest job was a probe's
-	// spent is the time of the running probe, and took that of the one before.
+	// spent is the time of the running probe, and took what the one before was charged.
 	spent, took time.Duration
-	paidAt      clock.Time // when the probes so far will have had only their share
+	quickest    time.Duration // the least time that the engine has shown a whole probe to need, or 0
+	paidAt      clock.Time    // when the probes so far will have had only their share
 	dueAt       clock.Time
 	asks        int // each goes to the next owner
 	specimens
@@ -83,6 +84,21 @@ func (h *Holder) wantsChecks() bool {
 func (h *Holder) putOffCheck(now clock.Time) {
 	p := &h.probes
 	p.dueAt = now + max(minCheckEvery, 2*(p.paidAt-now), 2*probeShare*min(p.took, h.config.Sample.Took))
+}
+
+// mostCharge keeps a slow spell or a pause from stopping checks for a hundred times as long.
+func (p *probes) mostCharge() time.Duration { return 2 * p.quickest }
+
+// notePace takes a time in which the engine can compute a probe, and drops what it was charged for being slower.
+func (p *probes) notePace(took time.Duration, now clock.Time) {
+	if took <= 0 || p.quickest != 0 && took >= p.quickest {
+		return
+	}
+	if p.quickest = took; p.took > p.mostCharge() {
+		p.took = p.mostCharge()
+		p.paidAt = min(p.paidAt, now+probeShare*p.took)
+		p.dueAt = min(p.dueAt, now+max(minCheckEvery, probeShare*p.took))
+	}
 }
 
 func (h *Holder) takeCheck(s *link.Session, m *wire.Check, now clock.Time) {
@@ -155,9 +171,11 @@ func (c probeCall) finish(h *Holder, err error, now clock.Time) {
 	if !done {
 		return
 	}
-	// The shorter of two counts, or one pause of the process would stop checks for a hundred times as long.
+	if digest != 0 {
+		p.notePace(p.spent*warmup.MaxPositions/time.Duration(c.probe.Positions()), now)
+	}
 	p.paidAt = max(p.paidAt, now) + probeShare*min(p.spent, p.took)
-	p.running, p.spent, p.took = nil, 0, p.spent
+	p.running, p.spent, p.took = nil, 0, min(p.spent, p.mostCharge())
 	h.putOffCheck(now)
 	asked := &p.waiting[0]
 	if !h.takeDigest(asked, digest) {

@@ -78,6 +78,7 @@ func (h *Holder) setStanding(standing wire.Standing, now clock.Time) {
 	}
 	if j.standing = standing; standing == wire.Admitted {
 		j.admittedAt, h.probes.took = now, h.config.Sample.Took
+		h.probes.notePace(h.config.Sample.Took, now)
 		h.putOffCheck(now)
 	} else {
 		h.config.Logger.Error("this stage gets no work", "reason", ErrMiscomputes)
@@ -126,7 +127,7 @@ func (h *Holder) takeDeparted(m *wire.Departed) {
 
 // uncacheable reports whether some state may be wrong, or could be with no check to show it.
 func (h *Holder) uncacheable(makers wire.Makers) bool {
-	return h.tainted(makers) || h.judgement.departed.HasAny(makers...)
+	return h.tainted(makers) || h.judgement.departed.HasAny(makers...) || makers.HasAny(wire.Forgotten)
 }
 
 func (h *Holder) forgetUncacheable() {
@@ -143,11 +144,11 @@ func (h *Holder) forgetUncacheable() {
 }
 
 // addMakers notes that a binding has taken state from elsewhere.
-func (b *binding) addMakers(makers ...uint32) { b.makers = b.makers.With(wire.MaxMakers, makers...) }
+func (b *binding) addMakers(makers ...uint32) { b.makers = b.makers.Through(makers...) }
 
 // withSender returns the makers of state that has come from a peer.
 func withSender(makers wire.Makers, s *link.Session) wire.Makers {
-	return makers.With(wire.MaxMakers, uint32(s.Peer().Instance))
+	return makers.Through(uint32(s.Peer().Instance))
 }
 
 // stamp gives a chunk that has just been named its makers. It may have been on its way when one was convicted.

@@ -73,6 +73,9 @@ func (p *Probe) call(engine model.Engine) error {
 	return nil
 }
 
+// Positions is how many it computes.
+func (p *Probe) Positions() int { return p.positions }
+
 // Answer returns a digest of the outputs and the state, once the probe is done. It is 0 if a call failed.
 func (p *Probe) Answer() (digest uint64, done bool) { return p.digest, p.done }
 

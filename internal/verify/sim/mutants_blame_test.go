@@ -157,7 +157,7 @@ var checksMutants = []policyMutant{
 		{"gateway/owner/makers.go", "positions == 0", "false"},
 	}},
 	{"earlier holders of a stream", "TestAStreamFailsThoughItHasLeftTheMachine", []patch{
-		{"gateway/owner/makers.go", "return o.convicted.HasAny(m.id)", "return o.convicted.HasAny(m.id) && g.runsAt(m.id)"},
+		{"gateway/owner/makers.go", "return o.anyConvicted(m.id)", "return o.anyConvicted(m.id) && g.Routed() && g.slots[0].current.peer.Maker() == m.id"},
 		{"stage/holder/standing.go", "if h.tainted(b.makers) {", "if h.tainted(nil) {"},
 	}},
 	{"earlier holders in cursors", "TestAWrongAnswerCannotBeResumedEvenAtANewGateway", []patch{
