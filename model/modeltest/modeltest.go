@@ -32,8 +32,8 @@ func Run(t *testing.T, m model.Model) {
 }
 
 // Check runs a few generations through each stage one position at a time. It then demands the same
-// bytes when they are run again in chunks, in one batch, and from a copy of their state. An inexact
-// model must instead keep three in four of its likeliest tokens.
+// bytes when they are run again in chunks, in one batch, and from a copy of their state. The same calls
+// must export the same bytes too. An inexact model must instead keep three in four of its likeliest tokens.
 //
 // It also tries what the model declares: [model.Spec.StateIgnoresSampling], [model.Limits], a
 // [model.StepError] if a token outside the vocabulary brings one, a [model.Tokenizer], and those of
@@ -74,6 +74,9 @@ func Check(m model.Model) (err error) {
 		}
 	}
 	for stage := range spec.Stages {
+		if err := c.checkExports(stage); err != nil {
+			return fmt.Errorf("stage %d: %w", stage, err)
+		}
 		if err := c.checkLimits(stage); err != nil {
 			return fmt.Errorf("stage %d: %w", stage, err)
 		}

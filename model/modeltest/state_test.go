@@ -2,6 +2,8 @@ package modeltest_test
 
 import (
 	"bytes"
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -97,4 +99,58 @@ func (twoFaced) Peer() (model.Model, func() error, error) {
 
 func TestBothEnginesMustEncodeAlike(t *testing.T) {
 	wantFlaw(t, twoFaced{spelling(1, adder{})}, "[1], and then [2]")
+}
+
+// slotted is an adder whose exports have a byte for each position that nothing reads.
+type slotted struct {
+	adder
+	pad func() byte
+}
+
+type slottedState struct {
+	*sums
+	slotted
+}
+
+func (p slotted) Spec() model.Spec {
+	spec := p.adder.Spec()
+	spec.StateBytes++
+	return spec
+}
+
+func (p slotted) Load(int) (model.Engine, error) { return p, nil }
+
+func (p slotted) NewState(sampling model.Sampling) model.State {
+	return slottedState{p.adder.NewState(sampling).(*sums), p}
+}
+
+func (p slotted) Run(batch []model.Step) error {
+	for _, step := range batch {
+		step.State = step.State.(slottedState).sums
+		p.advance(batch, &step)
+	}
+	return nil
+}
+
+func (s slottedState) Export(dst []byte, from, count int) {
+	for slot := range slices.Chunk(dst, len(dst)/count) {
+		slot[0] = s.pad()
+		s.sums.Export(slot[1:], from, 1)
+		from++
+	}
+}
+
+func (s slottedState) Import(src []byte, count int) (err error) {
+	for slot := range slices.Chunk(src, len(src)/count) {
+		err = errors.Join(err, s.sums.Import(slot[1:], 1))
+	}
+	return err
+}
+
+func TestAnExactModelsExportsMayHaveNoLeftovers(t *testing.T) {
+	var last byte
+	leftover := func() byte { last++; return last }
+	modeltest.Run(t, slotted{adder{}, func() byte { return 0 }})
+	modeltest.Run(t, slotted{adder{inexact: true}, leftover})
+	wantFlaw(t, slotted{adder{}, leftover}, "exported state differs")
 }
