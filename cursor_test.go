@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/model"
@@ -92,5 +93,16 @@ func TestACursorOfTheLastReleaseGoesOnOrIsSentElsewhere(t *testing.T) {
 	request.Format = "as it was spelt"
 	if err := gateway.CheckCursor(request); !errors.Is(err, baton.ErrOtherModel) {
 		t.Errorf("a request that is now read otherwise gave %v", err)
+	}
+}
+
+func TestTheWaitOfAResumeIsNoFirstTokens(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	resume := c.interrupted(c.startGateway(baton.GatewayConfig{}), baton.Request{Prompt: prompt(1, 5), MaxTokens: 100_000, Resumable: true})
+	firsts := make(chan bool, resume.MaxTokens)
+	c.goOn(c.startGateway(baton.GatewayConfig{OnToken: func(_ time.Duration, first bool) { firsts <- first }}), resume)
+	if <-firsts {
+		t.Error("the wait counts as a first token's")
 	}
 }

@@ -101,7 +101,7 @@ func (g *Gateway) NoteRefusal() { g.frontRefusals.Add(1) }
 func (g *Gateway) LongestWait() (longest time.Duration) {
 	g.process.Node.Inspect(func(now clock.Time) {
 		for _, k := range g.sinks() {
-			if len(k.tokens) > 0 && k.tier > Batch {
+			if k.midStream() && k.tier > Batch {
 				longest = max(longest, now-k.lastAt)
 			}
 		}

@@ -141,7 +141,7 @@ type GatewayConfig struct {
 	// after the fact, and may call the gateway. One that blocks holds up only the other hooks, whose calls
 	// are dropped once a million tokens or 65,536 other calls are waiting.
 
-	// OnToken gets each token's wait since the last one, or since acceptance.
+	// OnToken gets each token's wait since the last one, or since acceptance. A resume that has seen tokens has no first.
 	OnToken func(wait time.Duration, first bool)
 	// OnTieredToken is OnToken with the generation's tier.
 	OnTieredToken func(wait time.Duration, first bool, tier Tier)

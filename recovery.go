@@ -34,7 +34,7 @@ func (k *sink) recoverBy(wait span) {
 }
 
 func (k *sink) noteRecoveryWait(wait span) {
-	if len(k.tokens) > 0 && k.tier > Batch {
+	if k.midStream() && k.tier > Batch {
 		k.recovery.Wait = max(k.recovery.Wait, wait.length())
 	}
 }

@@ -247,7 +247,7 @@ func (k *sink) Token(token Token, note []byte, now clock.Time) {
 		k.recoverBy(wait)
 	}
 	if k.gateway.config.OnToken != nil || k.gateway.config.OnTieredToken != nil {
-		k.gateway.hooks.addToken(tokenWait{wait.length(), first, k.tier})
+		k.gateway.hooks.addToken(tokenWait{wait.length(), !k.midStream(), k.tier})
 	}
 	k.mu.Lock()
 	if len(note) > 0 {
@@ -256,6 +256,9 @@ func (k *sink) Token(token Token, note []byte, now clock.Time) {
 	k.tokens = append(k.tokens, token)
 	(*Stream)(k).unlockAndSignal()
 }
+
+// midStream reports whether the client has had a token, here or before it resumed.
+func (k *sink) midStream() bool { return k.seen+len(k.tokens) > 0 }
 
 // countPrompt adds the generation to those that wait for a first token, or takes it away.
 func (k *sink) countPrompt(sign int) {

@@ -149,10 +149,10 @@ func (t Trace) ended(err error) Trace {
 	switch {
 	case err == nil:
 		t.Outcome = "completed"
-	case errors.Is(err, ErrHandedOff):
-		t.Outcome = "handed off"
 	case errors.Is(err, ErrCancelled), errors.Is(err, owner.ErrSuperseded):
 		t.Outcome = "cancelled"
+	case errors.Is(err, ErrHandedOff), errors.Is(err, ErrCutOff):
+		t.Outcome = "handed off"
 	default:
 		t.Outcome, t.Error = "failed", err.Error()
 	}

@@ -136,13 +136,13 @@ groups:
             Tokens stay right. Look for a machine that swaps or pauses, or a link with long delays.
 
       - alert: BatonTooFewReplicas
-        # Each model is judged by itself. Gateways of an older release name none, and count as one more.
+        # Each version of a model is judged by itself. Gateways of an older release name none, and count as one more.
         # A gateway counts only the stages of its cell.
         expr: |
-          sum by (model) (baton_gateway_replicas_needed
-            * on (instance) group_left (model) (baton_model_info or on (instance) group by (instance) (baton_gateway_holders)))
-          > 0.9 * min by (model) (sum without (cell) (max by (model, stage, cell) (baton_gateway_holders{state="serving"}
-            * on (instance) group_left (model) (baton_model_info or on (instance) group by (instance) (baton_gateway_holders)))))
+          sum by (model, model_version) (baton_gateway_replicas_needed
+            * on (instance) group_left (model, model_version) (baton_model_info or on (instance) group by (instance) (baton_gateway_holders)))
+          > 0.9 * min by (model, model_version) (sum without (cell) (max by (model, model_version, stage, cell) (baton_gateway_holders{state="serving"}
+            * on (instance) group_left (model, model_version) (baton_model_info or on (instance) group by (instance) (baton_gateway_holders)))))
         for: 10m
         labels: {severity: ticket}
         annotations:

@@ -85,6 +85,23 @@ tests:
         eval_time: 14m
         exp_samples: [{labels: '{model="small"}', value: 1}]
 
+  - name: each version of a model is judged by itself
+    interval: 15s
+    input_series:
+      - {series: 'baton_model_info{instance="old",model="m",model_version="old"}', values: 1x60}
+      - {series: 'baton_gateway_replicas_needed{instance="old"}', values: 1.1x60}
+      - {series: 'baton_gateway_holders{instance="old",stage="0",state="serving"}', values: 2x60}
+      - {series: 'baton_model_info{instance="new",model="m",model_version="new"}', values: 1x60}
+      - {series: 'baton_gateway_replicas_needed{instance="new"}', values: 1.1x60}
+      - {series: 'baton_gateway_holders{instance="new",stage="0",state="serving"}', values: 2x60}
+      - {series: 'baton_model_info{instance="full",model="m",model_version="full"}', values: 1x60}
+      - {series: 'baton_gateway_replicas_needed{instance="full"}', values: 2x60}
+      - {series: 'baton_gateway_holders{instance="full",stage="0",state="serving"}', values: 2x60}
+    promql_expr_test:
+      - expr: count by (model_version) (ALERTS{alertname="BatonTooFewReplicas",alertstate="firing"})
+        eval_time: 14m
+        exp_samples: [{labels: '{model_version="full"}', value: 1}]
+
   - name: the replicas of all cells count
     interval: 15s
     input_series:

@@ -331,6 +331,9 @@ func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
 	default:
 		ending, counter, leaves.Linger = record.Failed, &o.counts.Failed, errors.Is(err, ErrCutOff)
 	}
+	if errors.Is(err, ErrCutOff) { // its client goes on elsewhere, as after a hand-off
+		counter = &o.counts.Cancelled
+	}
 	*counter++
 	leaves.HeldUp = g.Relayed || ending == record.Failed
 	o.unroute(g, ending, leaves, now)

@@ -117,11 +117,17 @@ func (s *Gateway) mayGainCopy(p *place) bool {
 	return slices.ContainsFunc(p.copies(), advances) || p.mayCopy() && s.betterPlace(p) != nil
 }
 
+// safelyAwaitsCopy reports whether a stage's first copy is under way, and a rebuild would be quick meanwhile.
+func (s *Gateway) safelyAwaitsCopy(p *place) bool {
+	underWay := p.spare() != nil && !p.spare().Ready()
+	return underWay && movable(p.g, p.holder) && s.fleet.Bears(p.holder, s.timeToServe(p, nil))
+}
+
 // isExposed reports whether some stage should have a standby, and has none that is ready, near enough and well placed.
 func (s *Gateway) isExposed(g *owner.Generation, now clock.Time) bool {
 	for stage := 0; stage < s.config.Spec.Stages && g.Routed(); stage++ {
 		p := placeOf(g, stage, now)
-		if !s.wantsStandby(g, p.holder) || s.onlyIfLoaded(p) {
+		if !s.wantsStandby(g, p.holder) || s.onlyIfLoaded(p) || s.safelyAwaitsCopy(p) {
 			continue
 		}
 		spare := p.spare()
