@@ -336,3 +336,25 @@ func TestAMemberThatSleptThroughARestoreCatchesUp(t *testing.T) {
 		})
 	}
 }
+
+func TestMembersServeFromCopiesThatWereTakenInTurn(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 3)
+	before := b.grantAndForget(b.members, "a")
+	var restores []func()
+	for i := range b.members {
+		b.must(b.members[i : i+1].Stop())
+		restores = append(restores, b.copyDisk(b.members[i]))
+		b.must(b.members[i : i+1].Start())
+		b.await(b.members)
+		time.Sleep(settleTime)
+	}
+	b.restart(func() {
+		for _, restore := range restores {
+			restore()
+		}
+	})
+	if after := b.claim(b.open(etcd.Config{}), "b").Record().Epoch; after.Incarnation != before.Incarnation {
+		t.Errorf("epoch %v follows %v, so the data is gone", after, before)
+	}
+}

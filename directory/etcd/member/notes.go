@@ -105,7 +105,7 @@ func (d *disk) takeNotes(others []standing, sealed []seal) {
 			shown[other.Name] = other.position()
 		}
 	}
-	self.sightings = self.addSightings(shown)
+	self.sightings, self.Copied = self.addSightings(shown), false
 	if len(shown)+1 > len(self.Voters)/2 { // with fewer, it writes nothing more
 		self.beside = slices.Sorted(maps.Keys(shown))
 	}

@@ -21,6 +21,8 @@ type standing struct {
 	Serving bool `json:"serving"`
 	// Copied means that etcd is not running and the folder is a copy, whose original may have got further.
 	Copied bool `json:"copied,omitempty"`
+	// Restored means that the folder is a copy from which the member has yet to serve.
+	Restored bool `json:"restored,omitempty"`
 	// Served means that a member has served from this folder, in any directory.
 	Served bool `json:"served,omitempty"`
 	// Peers is the member's list of peers, which says what the operator wants. Listed has its names, sorted.
@@ -53,7 +55,7 @@ type standing struct {
 // standing returns how this member stands now.
 func (m *Member) standing() standing {
 	self := m.disk.standing()
-	self.Served = m.disk.hasServed()
+	self.Served, self.Restored = m.disk.hasServed(), self.Copied
 	if server := m.server.Load(); server != nil {
 		self.Cluster = uint64(server.etcd.Cluster().ID())
 		self.Leading = server.etcd.Leader() == server.etcd.MemberID()

@@ -47,9 +47,10 @@ func (s sightings) sightingsUpTo(limit position) sightings {
 }
 
 // forgot reports whether another member has seen more of this one's log than its disk now has.
+// Backups that were taken in turn all have, so one copy's word counts nothing against another.
 func forgot(self standing, others []standing) bool {
 	return self.Voter && slices.ContainsFunc(others, func(other standing) bool {
-		return other.Cluster == self.Cluster && other.sightingOf(self.Name).isPast(self.position())
+		return other.Cluster == self.Cluster && (!self.Restored || !other.Restored) && other.sightingOf(self.Name).isPast(self.position())
 	})
 }
 
