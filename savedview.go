@@ -28,6 +28,7 @@ import (
 const saveEvery = 2 * time.Second
 
 type savedView struct {
+	Location string             `json:"location,omitempty"` // of the directory
 	Records  []directory.Record `json:"records"`
 	Controls control.Controls   `json:"controls,omitzero"` // only from releases that had no file for them
 	Vacated  []link.Peer        `json:"vacated"`
@@ -51,7 +52,7 @@ func (g *Gateway) keepSavingView() {
 	var saved []byte
 	var failing bool
 	for ticks := time.Tick(saveEvery); path != ""; {
-		view := savedView{Records: n.Listed()}
+		view := savedView{Location: g.process.Config.Directory.(directory.Clerk).Location(), Records: n.Listed()}
 		n.Inspect(func(clock.Time) { view.Vacated = g.owner.Vacated() })
 		if text, _ := json.Marshal(view); !bytes.Equal(text, saved) { // plain fields cannot fail
 			draft := fmt.Sprintf("%s.%x", path, g.process.Info.Series)
@@ -83,11 +84,14 @@ func (g *Gateway) hostGuests(starting context.Context) {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		g.process.Config.Logger.Warn("cannot read the saved view, so the gateway needs the directory to start", "error", err)
 	}
+	g.bringFleetAlong()
 	n.InviteGuests(g.owner.Vacancies, g.owner.UrgentVacancies, func() { g.visit(n.Name(), n.Incarnation(), clerk.LeaseLength()) })
 }
 
-func (g *Gateway) readView() (view savedView, err error) {
-	text, err := os.ReadFile(g.viewFile())
+func (g *Gateway) readView() (savedView, error) { return readView(g.viewFile()) }
+
+func readView(path string) (view savedView, err error) {
+	text, err := os.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(text, &view)
 	}
@@ -131,11 +135,8 @@ func (g *Gateway) predecessor(records []directory.Record) string {
 	if g.config.Index != AnyFree {
 		return roster.GatewayName(g.config.Index)
 	}
-	own := g.process.Info
-	for _, record := range records {
-		if info, _ := roster.Decode(record); info.Role == roster.Gateway && info.Host == own.Host && info.URL == own.URL {
-			return record.Name
-		}
+	if i := slices.IndexFunc(records, g.isPredecessor); i >= 0 {
+		return records[i].Name
 	}
 	return roster.GatewayName(process.FirstStray)
 }

@@ -63,7 +63,7 @@ func (d *Directory) startLease(ctx context.Context, h *hold, record directory.Re
 	l.meta.Store(&record.Meta)
 	l.nextMeta.Store(&record.Meta)
 	for _, member := range d.pool.members {
-		l.relays = append(l.relays, relay.NewClient(member.address, member.tls()))
+		l.relays = append(l.relays, relay.NewClient(member.dialed, member.tls()))
 	}
 	l.trusted = make([]int, len(l.relays))
 	if l.Remaining() < d.lease/2 {

@@ -1,8 +1,12 @@
 package etcd
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"strings"
+
+	"fernhollow.example/baton/directory/etcd/internal/txn"
 )
 
 // This file tells this client's cluster from others. A key does not, since clusters may share one.
@@ -35,4 +39,33 @@ func (d *Directory) SharesCluster(location string, incarnation uint64) bool {
 		return true
 	}
 	return slices.ContainsFunc(d.pool.members, func(member *endpoint) bool { return slices.Contains(addresses, member.address) })
+}
+
+// MayReplace reports whether this directory waits for a fleet that it has forgotten, which could be that of another
+// Location. It retries through outages until ctx ends.
+func (d *Directory) MayReplace(ctx context.Context, location string) bool {
+	if len(d.addressesIn(location)) == 0 || d.SharesCluster(location, 0) { // then its nodes come by themselves
+		return false
+	}
+	if _, _, err := d.enter(ctx, 0); err != nil {
+		return false
+	}
+	reply, err := d.pool.txn(ctx, txn.If(txn.Exists(d.keys.closed())).Then())
+	return err == nil && reply.Succeeded
+}
+
+// Follow turns to the members of another client's Location for good, unless its own answer.
+func (d *Directory) Follow(ctx context.Context, location string) error {
+	addresses := d.addressesIn(location)
+	if len(addresses) == 0 {
+		return errors.New("that directory has another prefix")
+	}
+	if _, err := d.read(ctx, statusTimeout); !errors.Is(err, ErrNoQuorum) {
+		return errors.Join(errors.New("the present directory still answers"), err)
+	}
+	d.log.Warn("following the directory to its new addresses; restart this process with them", "addresses", addresses)
+	for i, member := range d.pool.members {
+		member.target.Store(&addresses[i%len(addresses)])
+	}
+	return nil
 }

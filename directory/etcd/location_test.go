@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"testing"
 
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/endpoint/node"
@@ -42,4 +43,24 @@ func TestAStageIsAGuestOnlyOfItsOwnCluster(t *testing.T) {
 		}
 		stage.Stop(node.ErrLeft)
 	}
+}
+
+func TestAFleetFollowsOnlyMembersThatWaitForOne(t *testing.T) {
+	t.Parallel()
+	old, other := newBed(t, 1), newBed(t, 1)
+	stayer := old.juror(etcd.Config{}, "a", "")
+	old.awaitJuries(1)
+	from := old.open(etcd.Config{})
+	record, err := from.Lookup(t.Context(), "a")
+	old.must(err)
+	old.expectCarried([]*juror{stayer}, func() {
+		old.members.Kill()
+		if other.open(etcd.Config{}).MayReplace(t.Context(), from.Location()) {
+			t.Error("a new cluster would take the fleet")
+		}
+		other.restart(func() { other.wipe(other.members...) })
+		mover := other.juror(etcd.Config{}, "b", "")
+		go mover.BringAlong(from.Location(), []directory.Record{record})
+		other.awaitName(mover, "b")
+	})
 }

@@ -54,6 +54,7 @@ type pool struct {
 type endpoint struct {
 	index   int
 	address string
+	target  atomic.Pointer[string] // what is dialed: the address, or else see Directory.Follow
 	tls     security
 	conn    *grpc.ClientConn
 }
@@ -86,10 +87,13 @@ func newEndpoint(index int, address string, config security) (*endpoint, error) 
 	if config() != nil {
 		creds = freshTLS{config.credentials(), config}
 	}
-	conn, err := grpc.NewClient("passthrough:///"+address,
+	member := &endpoint{index: index, address: address, tls: config}
+	member.target.Store(&address)
+	var err error
+	member.conn, err = grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(creds),
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			conn, err := dial.Member(ctx, address)
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			conn, err := dial.Member(ctx, member.dialed())
 			return readToTheEnd{conn}, err // gRPC would overwrite the timeouts of a bare socket
 		}),
 		grpc.WithNoProxy(),
@@ -101,8 +105,10 @@ func newEndpoint(index int, address string, config security) (*endpoint, error) 
 			Backoff:           backoff.Config{BaseDelay: patience / 4, Multiplier: 2, Jitter: 0.5, MaxDelay: patience},
 			MinConnectTimeout: dial.Patience,
 		}))
-	return &endpoint{index: index, address: address, tls: config, conn: conn}, err
+	return member, err
 }
+
+func (e *endpoint) dialed() string { return *e.target.Load() }
 
 func checkAddress(address string) error {
 	_, port, err := net.SplitHostPort(address)

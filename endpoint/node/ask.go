@@ -128,6 +128,8 @@ func (n *Node) answer(wire transport.Conn, frame []byte, detach func()) {
 		if err = n.serveTunnel(wire, detach); err == nil {
 			return
 		}
+	case question.Topic == topicNewHome:
+		err = n.followHome(question.Argument)
 	case n.config.Answer == nil:
 		err = errors.New("this process takes no questions")
 	default:

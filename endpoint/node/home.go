@@ -1,10 +1,21 @@
 package node
 
 import (
+	"context"
 	"errors"
+	"slices"
+	"sync"
 
 	"fernhollow.example/baton/directory"
 )
+
+// This file ties a node to its cluster's directory, also when that has been replaced.
+
+// topicNewHome has a directory's location as its argument.
+const topicNewHome = "new-home"
+
+// maxTold is how many nodes BringAlong calls at once.
+const maxTold = 64
 
 var errOtherCluster = errors.New("this process has another directory")
 
@@ -12,6 +23,8 @@ var errOtherCluster = errors.New("this process has another directory")
 type home interface {
 	Location() string
 	SharesCluster(location string, incarnation uint64) bool
+	MayReplace(ctx context.Context, location string) bool
+	Follow(ctx context.Context, location string) error
 }
 
 // homeOf returns nil for a directory that is none, and wraps none.
@@ -21,4 +34,43 @@ func homeOf(d directory.Directory) home {
 	}
 	found, _ := d.(home)
 	return found
+}
+
+// BringAlong tells the holders of a directory at another location of this node's, for as long as that waits for
+// a fleet. The caller must know that an operator has moved this node from the one to the other.
+func (n *Node) BringAlong(from string, holders []directory.Record) {
+	for wait := reclaimEvery; len(holders) > 0 && n.home != nil && n.home.MayReplace(n.ctx, from); wait = min(2*wait, maxGuestWait) {
+		if holders = n.tellOfHome(holders); !n.sleep(n.ctx, wait) {
+			return
+		}
+	}
+}
+
+// tellOfHome returns the holders that have not followed.
+func (n *Node) tellOfHome(holders []directory.Record) (left []directory.Record) {
+	var mu sync.Mutex
+	for batch := range slices.Chunk(holders, maxTold) {
+		var telling sync.WaitGroup
+		for _, holder := range batch {
+			telling.Go(func() {
+				ctx, cancel := context.WithTimeout(n.ctx, askTimeout)
+				defer cancel()
+				if _, err := Ask(ctx, n.config.Transport, holder, topicNewHome, n.home.Location()); err != nil {
+					mu.Lock()
+					defer mu.Unlock()
+					left = append(left, holder)
+				}
+			})
+		}
+		telling.Wait()
+	}
+	return left
+}
+
+// followHome refuses while the node's own directory renews its lease.
+func (n *Node) followHome(location string) error {
+	if stats := n.Stats(); n.home == nil || stats.LeaseLeft > 0 && stats.OnJuryFor == 0 {
+		return errOtherCluster
+	}
+	return n.home.Follow(n.ctx, location)
 }

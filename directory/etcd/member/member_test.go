@@ -100,7 +100,7 @@ func TestWithAKeyOnlyTheClusterGetsIn(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, listErr := open(t, endpoints, security).List(ctx, "")
-		client := relay.NewClient(endpoints[0], security)
+		client := relay.NewClient(func() string { return endpoints[0] }, security)
 		defer client.Close()
 		_, renewErr := client.Renew(relay.Renewal{Key: "k", Created: 1})
 		return map[string]error{"gRPC": listErr, "relay": renewErr, "peer": askPeer(members[0].PeerAddress, security)}

@@ -20,7 +20,7 @@ var (
 
 // Client is one holder's connection to one relay. It dials when it needs to.
 type Client struct {
-	address string
+	address func() string
 	tls     *tls.Config
 
 	mu     sync.Mutex // held for a whole exchange
@@ -30,7 +30,7 @@ type Client struct {
 }
 
 // NewClient returns a client for a member's client address. The TLS configuration may be nil.
-func NewClient(address string, config *tls.Config) *Client {
+func NewClient(address func() string, config *tls.Config) *Client {
 	return &Client{address: address, tls: config}
 }
 
@@ -77,7 +77,7 @@ func (c *Client) exchange(renewal Renewal, reply []byte) error {
 
 // connect leaves the TLS handshake to the first write.
 func (c *Client) connect() (net.Conn, error) {
-	conn, err := dial.Member(context.Background(), c.address)
+	conn, err := dial.Member(context.Background(), c.address())
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +87,7 @@ func (c *Client) connect() (net.Conn, error) {
 	}
 	config := dial.WithPass(c.tls, dial.Urgent, dial.GRPC)
 	if config.ServerName == "" {
-		config.ServerName, _, _ = net.SplitHostPort(c.address) // it has just been dialled
+		config.ServerName, _, _ = net.SplitHostPort(c.address()) // it has just been dialled
 	}
 	return tls.Client(conn, config), nil
 }
