@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/http/keepalive"
 	"fernhollow.example/baton/model"
 )
 
@@ -147,4 +148,15 @@ func TestSlowReaders(t *testing.T) {
 			t.Error("the body ended as if it were whole")
 		}
 	})
+}
+
+// Otherwise a load balancer takes a preempted stream's gateway for frozen.
+func TestAPlainStreamThatWaitsSendsComments(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t).start(1)
+	f := c.front(func(s *Server) { s.connections.plainGap = 2 * timerGrain })
+	defer c.holdAt(0)()
+	want := strings.Repeat(keepalive.Comment, 2)
+	got, _ := io.ReadAll(io.LimitReader(f.post(ask(`"stream":true`)).Body, int64(len(want))))
+	wantSame(t, string(got), want)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/http/connlimit"
+	"fernhollow.example/baton/internal/http/keepalive"
 )
 
 const (
@@ -26,8 +27,9 @@ const (
 // Requests may pin only part of the limit, so probes and keys under their share always get in.
 type connections struct {
 	*connlimit.Limiter
-	stall   atomic.Int64 // a time.Duration
-	replies replies
+	stall    atomic.Int64 // a time.Duration
+	plainGap time.Duration
+	replies  replies
 
 	// The parts of the limit. What they leave, 5/64, is for connections that have yet to ask.
 	// Resumes have as much as new requests, so that all the streams of a lost gateway fit in a full one.
@@ -40,6 +42,7 @@ type connections struct {
 func newConnections(logger *slog.Logger) *connections {
 	c := &connections{
 		Limiter:  connlimit.New(0, logger),
+		plainGap: keepalive.PlainGap,
 		replies:  replies{conns: map[*connection]struct{}{}},
 		requests: resource{newPool(0), newPool(0)},
 		probes:   newPool(0),

@@ -10,13 +10,13 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/http/chunk"
+	"fernhollow.example/baton/internal/http/keepalive"
 	"fernhollow.example/baton/internal/http/lastchunk"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/model"
 )
 
-// keepAliveGap is the longest that a resumable stream stays silent.
-const keepAliveGap = time.Second
+const keepAliveGap = keepalive.ResumableGap
 
 // timerGrain is how far apart the streams' timers fire. Each that fires alone wakes the process, which costs more than a token.
 const timerGrain = 100 * time.Millisecond
@@ -43,6 +43,7 @@ type eventStream struct {
 	w      http.ResponseWriter
 	conn   *connection
 	buffer []byte
+	gap    time.Duration // the longest silence
 	began  time.Time
 	sentAt time.Duration // since began, which reads one clock and not two
 
@@ -64,6 +65,9 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, openi
 		wake: make(chan struct{}, 1), completion: c, writers: writers,
 		w: w, conn: connectionOf(ctx), buffer: opening, began: time.Now(),
 	}
+	if s.gap = s.conn.all.plainGap; c.Resumable {
+		s.gap = keepAliveGap
+	}
 	s.mu.Lock() // and not released at the end, which keeps the writers off a finished reply
 	if c.chat && len(c.Seen) == 0 {
 		s.endEvent(s.reply.appendRole(s.beginEvent()))
@@ -80,9 +84,7 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, openi
 	timer := time.NewTimer(keepAliveGap)
 	defer timer.Stop()
 	for s.sendNews(); !s.ended(); {
-		if c.Resumable {
-			timer.Reset(s.keepAlive())
-		}
+		timer.Reset(s.keepAlive())
 		s.mu.Unlock()
 		called := true
 		select {
@@ -202,13 +204,12 @@ func (s *eventStream) silence() time.Duration { return time.Since(s.began) - s.s
 
 // keepAlive sends a comment if one is due, and returns the time until the next could be.
 func (s *eventStream) keepAlive() time.Duration {
-	if silent := s.silence(); silent < keepAliveGap-timerGrain {
-		return inStep(keepAliveGap - silent)
+	if silent := s.silence(); silent < s.gap-timerGrain {
+		return inStep(s.gap - silent)
 	}
-	// With a blank line after it, the Python SDK would take it for an event with the last id and no data.
-	s.buffer = append(s.buffer, ": keep-alive\n"...)
+	s.buffer = append(s.buffer, keepalive.Comment...)
 	s.send()
-	return inStep(keepAliveGap)
+	return inStep(s.gap)
 }
 
 // keepAliveDuring sends comments while the request's goroutine waits for its parser.

@@ -22,6 +22,7 @@ import (
 
 	"fernhollow.example/baton/internal/base/shares"
 	"fernhollow.example/baton/internal/http/connlimit"
+	"fernhollow.example/baton/internal/http/keepalive"
 	"fernhollow.example/baton/internal/http/requestid"
 	"fernhollow.example/baton/internal/http/resume"
 	"fernhollow.example/baton/internal/http/statuses"
@@ -64,6 +65,7 @@ type Server struct {
 	logger   *slog.Logger
 
 	connections *connlimit.Limiter
+	plainGap    time.Duration
 	limit       int64
 	places      *shares.Pool[keyDigest]
 	bodies      *shares.Pool[keyDigest]
@@ -85,7 +87,7 @@ func NewServer(config Config) (*Server, error) {
 	s := &Server{gateways: gateways, via: "1.1 baton-" + rand.Text() + keepsDetails, limit: requestLimit()}
 	s.access.gateways, s.keys.gateways, s.connections = gateways, gateways, connlimit.New(int(2*s.limit), logger)
 	s.shares, s.logger = config.Shares, logger
-	s.parsing = newParsing()
+	s.parsing, s.plainGap = newParsing(), keepalive.PlainGap
 	s.places, s.bodies = shares.New[keyDigest](s.limit), shares.New[keyDigest](bodyBudget)
 	s.errors = statuses.New(http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable)
 	ctx, cutOff := context.WithCancelCause(context.Background())
@@ -260,7 +262,7 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, body []byte, memo
 	}
 	defer events.Close()
 	if c.stream {
-		sendStream(w, r, c, events)
+		sendStream(w, r, c, events, s.plainGap)
 		return nil
 	}
 	return sendWhole(w, c, events)

@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"io"
 	"maps"
@@ -12,6 +11,7 @@ import (
 
 	"fernhollow.example/baton/internal/http/chunk"
 	"fernhollow.example/baton/internal/http/connlimit"
+	"fernhollow.example/baton/internal/http/keepalive"
 	"fernhollow.example/baton/internal/http/lastchunk"
 	"fernhollow.example/baton/internal/http/resume"
 )
@@ -19,8 +19,6 @@ import (
 const (
 	// stallLimit is how long a client whose buffers are full may keep its request.
 	stallLimit = time.Minute
-	// keepAliveGap is the longest that a resumable stream stays silent.
-	keepAliveGap = time.Second
 	// done is the data of a stream's last event.
 	done = "[DONE]"
 )
@@ -41,7 +39,8 @@ type eventWriter struct {
 }
 
 // sendStream accepts the request, and sends its events and its ending. A failed write cancels ctx.
-func sendStream(w http.ResponseWriter, r *http.Request, c *completion, events *resume.Stream) {
+// gap is the longest silence of a stream that is not resumable.
+func sendStream(w http.ResponseWriter, r *http.Request, c *completion, events *resume.Stream, gap time.Duration) {
 	ctx := r.Context()
 	maps.Copy(w.Header(), endToEnd(events.Header()))
 	if !c.resumable {
@@ -54,8 +53,9 @@ func sendStream(w http.ResponseWriter, r *http.Request, c *completion, events *r
 		events.Shortcut = (*shortcut)(e)
 	}
 	if c.resumable {
-		defer e.keepAlive(ctx)()
+		gap = keepalive.ResumableGap
 	}
+	defer e.keepAlive(gap)()
 	if err := e.addAll(events); err != nil {
 		_ = e.add(resume.Event{Data: bytes.TrimSpace(explain(ctx, err).Body)}) // the cut says it too
 		e.flush()
@@ -143,28 +143,27 @@ func (e *eventWriter) beforeWrite() {
 
 // keepAlive fills silences with comments until stop returns. The gateway's own would not do: they
 // cease just when the client should stay and let the proxy resume.
-func (e *eventWriter) keepAlive(ctx context.Context) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var running sync.WaitGroup
-	running.Go(func() {
-		for ctx.Err() == nil {
-			if e.silence() >= keepAliveGap {
-				e.send([]byte(": keep-alive\n"))
-			}
-			select {
-			case <-ctx.Done():
-			case <-time.After(keepAliveGap - e.silence()):
-			}
-		}
-	})
-	return func() {
-		cancel()
-		running.Wait()
-	}
-}
-
-func (e *eventWriter) silence() time.Duration {
+func (e *eventWriter) keepAlive(gap time.Duration) (stop func()) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return time.Since(e.sentAt)
+	var timer *time.Timer // nil once it is stopped
+	timer = time.AfterFunc(gap, func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		if timer == nil {
+			return
+		}
+		if time.Since(e.sentAt) >= gap {
+			e.beforeWrite()
+			_, _ = io.WriteString(e.w, keepalive.Comment)
+			_ = e.control.Flush()
+		}
+		timer.Reset(gap - time.Since(e.sentAt))
+	})
+	return func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		timer.Stop()
+		timer = nil
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -156,5 +157,23 @@ func TestClientsReachOnlyTheAPIAndThePulse(t *testing.T) {
 		if response.Body.Close(); response.StatusCode != http.StatusNotFound {
 			t.Errorf("asking %s for a shared connection gives %s", path, response.Status)
 		}
+	}
+}
+
+func TestARequestThatAKilledGatewayMayHaveRunIsNotSentAgain(t *testing.T) {
+	s := newSite(t).startAll()
+	answered := make(chan bool)
+	go func() {
+		response, err := s.complete(t.Context(), "Hello", `"max_tokens": 300, "ignore_eos": true`)
+		if err == nil {
+			response.Body.Close()
+		}
+		answered <- err == nil && response.StatusCode == http.StatusOK
+	}()
+	await(t, "the generation runs", func() bool { return s.generations() == 1 })
+	victim := slices.IndexFunc([]int{1, 2, 3}, func(machine int) bool { return s.generationsAt(machine) == 1 })
+	check(s.gateways[victim].Kill())
+	if <-answered {
+		t.Error("another gateway ran it from the start")
 	}
 }

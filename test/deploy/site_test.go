@@ -182,10 +182,14 @@ func (s *site) complete(ctx context.Context, prompt, fields string) (*http.Respo
 // generations returns how many all gateways run.
 func (s *site) generations() (total int) {
 	for machine := 1; machine <= 3; machine++ {
-		_, metrics := s.get(s.address(machine, 8080), "/metrics", s.token)
-		total += must(strconv.Atoi(regexp.MustCompile(`(?m)^baton_gateway_generations (\d+)$`).FindStringSubmatch(metrics)[1]))
+		total += s.generationsAt(machine)
 	}
 	return total
+}
+
+func (s *site) generationsAt(machine int) int {
+	_, metrics := s.get(s.address(machine, 8080), "/metrics", s.token)
+	return must(strconv.Atoi(regexp.MustCompile(`(?m)^baton_gateway_generations (\d+)$`).FindStringSubmatch(metrics)[1]))
 }
 
 func (s *site) freezeGateways() {
