@@ -63,6 +63,8 @@ const (
 	Freed
 	// Bound: the holder took Binding, and chose the state that it begins with. A resume's spare chooses again as it takes over.
 	Bound
+	// Spoiled: the call for the positions failed, so they have no results. Binding still delivers its earlier ones.
+	Spoiled
 )
 
 // Events of a reader: a holder, or an owner, for which Binding is 0 and Stage is the number of stages.

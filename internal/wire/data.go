@@ -38,6 +38,8 @@ type Subscribe struct {
 	Refill bool
 	// Stage is the reader's. The owner counts as the stage after the last.
 	Stage int
+	// Changes counts the times that the reader has begun or ended a [Detour]. One by the old way may come last.
+	Changes int
 }
 
 // SourceStage is the only stage that may serve the reader: its own for a copy, or else the one
@@ -58,6 +60,7 @@ func (m *Subscribe) fields(c *codec.Codec) {
 	c.Count(&m.Has)
 	c.Count(&m.Stage)
 	c.Flags(&m.Copy, &m.CatchUp, &m.Refill, &m.Compare)
+	c.Count(&m.Changes)
 }
 
 // Credit lets a source send the positions below UpTo.
@@ -158,9 +161,8 @@ func (m *Repeat) fields(c *codec.Codec) {
 	c.Uint32(&m.Sum)
 }
 
-// Detour asks for some positions as [Repeat]s, which the owner of both ends passes on, as it does this message.
-// It comes from a reader that has had them, and whose link to its source is dead.
-type Detour struct{ Data }
+// Detour has a reader whose link to its source is dead subscribe by way of their owner.
+type Detour struct{ Pair }
 
 func (*Detour) kind() uint8 { return kindDetour }
 
@@ -219,19 +221,21 @@ func (m *Chunk) fields(c *codec.Codec) {
 // Remnant carries the results of an ended stream from a draining holder to its heir, which keeps them For a while.
 // Its payload is the checksums of Length inputs, those of as many outputs, the outputs from First on, and any notes.
 type Remnant struct {
-	Stage          int
-	Generation     uint64
-	Tag            Tag
-	Seen           Mark
-	Prompt, Length int
-	First          int
-	For            time.Duration
-	InNotes        NoteLog // see KeepsNotes
+	Stage               int
+	Binding, Generation uint64
+	Tag                 Tag
+	Seen                Mark
+	Prompt, Length      int
+	First               int
+	For, FirmFor        time.Duration // after FirmFor, they may make way for other work
+	Cut, Replaced       bool          // its stream was, or else its binding
+	InNotes             NoteLog       // see KeepsNotes
 }
 
 func (*Remnant) kind() uint8 { return kindRemnant }
 func (m *Remnant) fields(c *codec.Codec) {
 	c.Count(&m.Stage)
+	c.Uint64(&m.Binding)
 	c.Uint64(&m.Generation)
 	m.Tag.fields(c)
 	m.Seen.fields(c)
@@ -239,19 +243,21 @@ func (m *Remnant) fields(c *codec.Codec) {
 	c.Count(&m.Length)
 	c.Count(&m.First)
 	c.Span(&m.For)
+	c.Span(&m.FirmFor)
+	c.Flags(&m.Cut, &m.Replaced)
 	m.InNotes.fields(c)
 }
 
-// Inherited answers a [Remnant] that the heir had room for.
+// Inherited answers a [Remnant].
 type Inherited struct {
-	Generation uint64
-	Tag        Tag
+	Ref
+	Declined bool
 }
 
 func (*Inherited) kind() uint8 { return kindInherited }
 func (m *Inherited) fields(c *codec.Codec) {
-	c.Uint64(&m.Generation)
-	m.Tag.fields(c)
+	m.Ref.fields(c)
+	c.Bool(&m.Declined)
 }
 
 // Grant lets a peer send as many more bytes of [Copy], [Chunk] and [Remnant] over a link as have arrived.

@@ -136,6 +136,8 @@ type Bind struct {
 	// Limit is how far every stage has got, and so how far a Rebuilding binding reads.
 	// With a large log, a Copying one takes no more than that from its store. For a Current one, it is where the generation was last preempted.
 	Limit int
+	// HasCursor means that the client can resume, so that results are worth keeping if the owner goes.
+	HasCursor bool
 	// Force forbids declining for lack of memory, because no other holder has room.
 	Force bool
 	// Stored keeps a Copying binding's positions out of the engine until a Load.
@@ -174,7 +176,7 @@ func (m *Bind) fields(c *codec.Codec) {
 	c.Duration(&m.Born)
 	c.Count(&m.Limit)
 	tiered := m.Tier != Standard
-	c.Flags(&m.Force, &tiered)
+	c.Flags(&m.Force, &tiered, &m.HasCursor)
 	if tiered {
 		m.Tier.Fields(c)
 	}
@@ -204,17 +206,9 @@ type Ref struct{ Binding uint64 }
 func (r *Ref) fields(c *codec.Codec) { c.Uint64(&r.Binding) }
 
 // Yield asks a binding to start no more steps, and to answer Yielded.
-type Yield struct {
-	Ref
-	// CutOff says that the holder cannot reach its neighbours, so it must not wait for them.
-	CutOff bool
-}
+type Yield struct{ Ref }
 
 func (*Yield) kind() uint8 { return kindYield }
-func (m *Yield) fields(c *codec.Codec) {
-	m.Ref.fields(c)
-	c.Bool(&m.CutOff)
-}
 
 // Haste says why a standby is to be loaded.
 type Haste uint8
@@ -251,6 +245,10 @@ func (m *TopUp) fields(c *codec.Codec) {
 	c.Count(&m.Length)
 }
 
+// ResultsTime is how long a holder keeps the results of an ended binding for a resume. The proxy may take
+// some seconds to notice a loss, then tries for 30 s, and the search for them may take 3 s more.
+const ResultsTime = 37 * time.Second
+
 // Unbind ends a binding.
 type Unbind struct {
 	Ref
@@ -263,8 +261,10 @@ type Unbind struct {
 	// Preempted says that the generation will return for what Keys name, so its save is worth waiting for.
 	Preempted bool
 	// HeldUp says that a gateway's trouble may delay the resume: the owner was cut off, or the stream goes through
-	// another, which may be frozen. Results then stay as for an absent owner.
+	// another, which may be frozen. Results then never make way for other work.
 	HeldUp bool
+	// Replaced says that the generation goes on elsewhere. Its heir may leave before it has rebuilt these results.
+	Replaced bool
 	// Delivered is how many positions have passed every stage, so that no resume needs their outputs.
 	Delivered int
 	// Keys name the history's chunks, for the holder to store until the conversation's next turn.
@@ -276,7 +276,7 @@ type Unbind struct {
 func (*Unbind) kind() uint8 { return kindUnbind }
 func (m *Unbind) fields(c *codec.Codec) {
 	m.Ref.fields(c)
-	c.Flags(&m.Linger, &m.HandedOff, &m.Finished, &m.Preempted, &m.HeldUp)
+	c.Flags(&m.Linger, &m.HandedOff, &m.Finished, &m.Preempted, &m.HeldUp, &m.Replaced)
 	c.Count(&m.Delivered)
 	codec.List(c, &m.Keys, keyFields)
 	codec.List(c, &m.Route, (*codec.Codec).Uint32)

@@ -297,7 +297,6 @@ const (
 	ModelFailed              // the engine returned an error, or panicked
 	TakenOver                // the request was resumed elsewhere
 	Unreadable               // stored positions were damaged, or too slow to read
-	CutOff                   // see [Yield]
 	Missing                  // see Bind.Seeking
 	Forked                   // it was taken over, and had followed other inputs than the generation has
 )

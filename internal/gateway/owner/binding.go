@@ -62,12 +62,13 @@ type Binding struct {
 	pause       pause       // see preemption.go
 	lacksRoom   bool        // likewise
 
-	source  uint64 // the log that it was last told to read, or 0
-	resume  int
-	limit   int        // how far it rebuilds as a copy
-	final   int        // the log's length, once yielded
-	copying *Peer      // whom it copies from, until it is ready
-	loading wire.Haste // NoHaste while it is stored
+	source   uint64 // the log that it was last told to read, or 0
+	detoured uint64 // the one that it was told to read by way of the owner
+	resume   int
+	limit    int        // how far it rebuilds as a copy
+	final    int        // the log's length, once yielded
+	copying  *Peer      // whom it copies from, until it is ready
+	loading  wire.Haste // NoHaste while it is stored
 	// ready means that it has caught up once, and loaded that it has done what loading asks.
 	ready, loaded bool
 	copied        Copied
@@ -206,7 +207,7 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	if stage == len(g.slots)-1 || wire.KeepsNotes(o.config.Spec, stage) {
 		m.NoteBytes = g.noteBytes
 	}
-	m.Resumes, m.Seen, m.AcceptedAt = g.acceptedAt != 0, g.seen, g.acceptedAt
+	m.Resumes, m.Seen, m.AcceptedAt, m.HasCursor = g.acceptedAt != 0, g.seen, g.acceptedAt, g.hasCursor
 	m.Prompt, m.Known, m.Positions, m.Expected = g.prompt, g.known, g.positions, g.expected
 	if g.left.holders != nil {
 		m.Returns, m.Waited = true, now-g.progressAt
@@ -267,6 +268,11 @@ func (o *Owner) unbind(b *Binding, m wire.Unbind, now clock.Time) {
 	o.forget(b, now)
 }
 
+// replacedLeaves is what a binding that has been replaced leaves for a resume.
+func (g *Generation) replacedLeaves() wire.Unbind {
+	return wire.Unbind{Finished: g.hasCursor, Replaced: true, Delivered: g.in.Cursor}
+}
+
 // lose gives up a binding that is fenced and can serve nothing more.
 func (o *Owner) lose(b *Binding, reason string, cause record.Cause, how Loss, now clock.Time) {
 	g := b.generation
@@ -295,6 +301,7 @@ func (o *Owner) forget(b *Binding, now clock.Time) {
 	p.bindings = slices.Delete(p.bindings, len(p.bindings)-1, len(p.bindings))
 	b.index, b.feed.Link = -1, nil
 	delete(o.bindings, b.id)
+	o.detours.end(b)
 	b.stopCopying()
 	o.endSubscription(b)
 	if b.role != wire.Current {

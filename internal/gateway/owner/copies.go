@@ -108,7 +108,11 @@ func (o *Owner) Prefer(b *Binding, now clock.Time) {
 // Drop frees a copy.
 func (o *Owner) Drop(b *Binding, now clock.Time) {
 	if b.isCopy() {
-		o.unbind(b, wire.Unbind{}, now)
+		var leaves wire.Unbind
+		if g := b.generation; b.kept && g.Current(b.stage).Unproven() {
+			leaves = g.replacedLeaves()
+		}
+		o.unbind(b, leaves, now)
 		o.repair(b.generation, now) // which may have been waiting for its answer to a seal
 	}
 }

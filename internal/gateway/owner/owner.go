@@ -94,6 +94,7 @@ type Owner struct {
 	byID        ids.Map[Generation]
 	bindings    map[uint64]*Binding
 	congested   flow.Waiting[*Binding]
+	detours     detours
 	lastID      uint64
 	questions   []wire.Question // room for Locate
 
@@ -104,6 +105,7 @@ type Owner struct {
 func New(config Config) *Owner {
 	return &Owner{
 		config: config, historyPool: blocks.NewPool(model.TokenBytes), bindings: map[uint64]*Binding{}, lastID: config.Random.Uint64() >> 1,
+		detours: detours{},
 	}
 }
 
@@ -150,23 +152,28 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	}
 	switch m := message.(type) {
 	case *wire.Data:
-		return o.takeTokens(s, m, payload, now)
+		if !o.detours.passToReader(m.Pair, bytes) {
+			return o.takeTokens(s, m, payload, now)
+		}
 	case *wire.Subscribe:
 		if m.SourceStage() >= 0 {
-			return codec.ErrMalformed
+			o.beginDetour(s, m, now)
+			return nil
 		}
 		if m.Refill {
 			o.subscribeRefill(p, m)
 		}
 		o.with(m.Reader, func(b *Binding) { o.subscribe(b, m, now) })
-	case *wire.Detour:
-		o.passOn(m, m.Reader, m.Source, now)
 	case *wire.Repeat:
-		o.passOn(m, m.Source, m.Reader, now)
+		o.detours.passToReader(m.Pair, bytes)
 	case *wire.Credit:
-		o.credit(m)
+		if !o.passToSource(m, m.Pair, now) {
+			o.credit(m)
+		}
 	case *wire.Unsubscribe:
-		o.unsubscribe(m.Pair)
+		if !o.passToSource(m, m.Pair, now) {
+			o.unsubscribe(m.Pair)
+		}
 	case *wire.Report:
 		o.takeReport(p, m, now)
 	case *wire.Kept, *wire.IdleTurns, *wire.Warning, *wire.Crashed, *wire.Located, *wire.Introductions,
@@ -177,7 +184,9 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Advanced:
 		o.with(m.Binding, func(b *Binding) { o.takeAdvanced(b, m, now) })
 	case *wire.Secured:
-		o.with(m.Reader, func(b *Binding) { o.takeSecured(b, m, now) })
+		if b := o.bindings[m.Reader]; !o.passToSource(m, m.Pair, now) && b != nil && b.peer != p { // a copy's source speaks for it
+			o.takeSecured(b, m, now)
+		}
 	case *wire.Reused:
 		o.with(m.Binding, func(b *Binding) { o.takeReused(b, m, now) })
 	case *wire.Notes:

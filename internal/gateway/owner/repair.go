@@ -131,7 +131,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	b.noteHeadStart()
 	o.record(crowned, g, now)
 	o.swapRoles(old, now)
-	o.unbind(old, wire.Unbind{}, now)
+	o.unbind(old, g.replacedLeaves(), now)
 	o.send(b.peer, &order, now)
 	if g.in.Cursor < g.left.passed && order.Resume > g.left.passed { // see readable
 		o.pumpReaders(g)
@@ -244,7 +244,7 @@ func (o *Owner) takeSealed(b *Binding, m *wire.Sealed, now clock.Time) {
 // reasons say of a holder why it dropped a binding.
 var reasons = map[wire.Cause]string{
 	wire.Full: "it had no room", wire.Diverged: "its rebuild diverged",
-	wire.ModelFailed: "its model failed", wire.CutOff: "it was cut off", wire.Missing: "it lacked the state to resume",
+	wire.ModelFailed: "its model failed", wire.Missing: "it lacked the state to resume",
 	wire.Forked:    "its state had diverged in an earlier stream",
 	wire.TakenOver: "its state went to a resume of the request", wire.Unreadable: "its stored state could not be read",
 }
@@ -254,8 +254,6 @@ func causeOf(cause wire.Cause) record.Cause {
 	switch cause {
 	case wire.Full, wire.Unreadable, wire.TakenOver, wire.Missing:
 		return record.GivenUp
-	case wire.CutOff:
-		return record.CutOff
 	default:
 		return record.CallFailed
 	}
@@ -290,10 +288,3 @@ func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 
 // replays reports whether a stage has outputs of an earlier generation that it has yet to release.
 func (g *Generation) replays(s slot) bool { return s.inherited >= g.history.Len() }
-
-// passOn carries a message between two bindings whose link is dead. See [wire.Detour].
-func (o *Owner) passOn(m wire.Message, from, to uint64, now clock.Time) {
-	if sender, receiver := o.bindings[from], o.bindings[to]; sender != nil && receiver != nil {
-		o.send(receiver.peer, m, now)
-	}
-}

@@ -41,15 +41,15 @@ func (o *Owner) Preview(messages [][]byte) {
 
 // takeTokens reads the last stage's log, where each position has the token that follows it.
 func (o *Owner) takeTokens(s *link.Session, m *wire.Data, payload []byte, now clock.Time) error {
+	g := o.byID.Get(m.Reader)
+	if g == nil || m.Count == 0 {
+		return nil
+	}
 	size := m.Count * model.TokenBytes
 	if len(payload) < size || len(payload) > size+model.MaxNoteBytes {
 		return codec.ErrMalformed
 	}
 	tokens, note := payload[:size], payload[size:]
-	g := o.byID.Get(m.Reader)
-	if g == nil || m.Count == 0 {
-		return nil
-	}
 	if g.tainted && o.purge(g, now) {
 		return nil
 	}

@@ -70,20 +70,6 @@ func (o *Owner) HandOver(g *Generation, stage int, reason string, abrupt bool, n
 	}
 }
 
-// Strand is for a stage that is being handed over, and whose holder is cut off from a neighbour.
-// It gives up the outputs that the holder cannot deliver.
-func (o *Owner) Strand(g *Generation, stage int, now clock.Time) {
-	switch b := g.slots[stage].current; {
-	case g.id == 0:
-	case b.phase == yielding:
-		o.send(b.peer, &wire.Yield{Ref: wire.Ref{Binding: b.id}, CutOff: true}, now)
-	case b.phase == yielded:
-		o.send(b.peer, &wire.Unbind{Ref: wire.Ref{Binding: b.id}}, now)
-		o.lose(b, b.reason, record.CutOff, Loss{}, now)
-		o.repair(g, now)
-	}
-}
-
 // Revoke gives a holder no more permits. It loses all of this owner's work when the last one ends.
 func (o *Owner) Revoke(p *Peer, reason string) {
 	if !p.permit.revoked {

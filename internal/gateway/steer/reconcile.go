@@ -12,8 +12,6 @@ import (
 // It looks only at the present state, so it can be called at any time.
 
 const (
-	// strandAfter is how long a reader gets to say that it has everything, before a dead link is given up.
-	strandAfter = 30 * time.Millisecond
 	// dearRebuildAfter is how long stuck calls are waited for, by a stage that could leave only by having earlier ones recompute too.
 	dearRebuildAfter = 3 * time.Second
 	deadLink         = "a link to its neighbour was dead"

@@ -40,11 +40,11 @@ func (s *Gateway) replace(p *place) {
 	if s.health.Stuck(p.holder) { // its last export would wait for that call
 		s.HandOver(p.g, p.stage, p.holder.Reason, true, p.now)
 	}
-	// A machine may be blamed for one holder's links, and the others on it can then still deliver.
-	// Inputs that a stage has had before go round a dead link, by the gateway.
-	stalls := p.holder.Stalls(s.neighbour(p, -1)) && !p.g.Replays(p.stage) || p.holder.Stalls(s.neighbour(p, +1)) && !p.g.Replays(p.stage+1)
-	if stalls && p.now-p.current.LeftAt() > strandAfter && (s.undeliverable(p) || !p.current.Fenced() && s.cutOff(p)) {
-		s.Strand(p.g, p.stage, p.now)
+	for reader, other := range []*health.Holder{s.neighbour(p, -1), s.neighbour(p, +1)} {
+		// A machine may be blamed for one holder's links, and the others on it can then still deliver.
+		if p.holder.Stalls(other) && (p.holder.Verdict == health.Isolated || s.health.Dead(p.holder, other, p.now)) {
+			s.Detour(p.g, p.stage+reader, p.now)
+		}
 	}
 }
 

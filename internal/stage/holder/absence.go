@@ -84,11 +84,22 @@ func (h *Holder) noteRelaunched(s *link.Session, m *wire.SendCache) {
 
 // endLeftStream is for a binding that only a client's resume can still want. That searches, so a drain can hand its results on.
 func (h *Holder) endLeftStream(b *binding, now clock.Time) {
-	ending := wire.Unbind{Finished: true}
+	b.cut = b.hasCursor
+	h.unbind(b, &wire.Unbind{Linger: !b.owner.absent, Finished: b.owner.absent, HeldUp: true, Delivered: b.surelyDelivered()}, now)
+}
+
+// surelyDelivered is wire.Unbind.Delivered, as far as the holder can tell. A token is made of all earlier outputs.
+func (b *binding) surelyDelivered() int {
 	if b.in.Cursor > b.known {
-		ending.Delivered = b.in.Cursor - 1
+		return b.in.Cursor - 1
 	}
-	h.unbind(b, &ending, now)
+	return b.delivered
+}
+
+// awaitsOwner reports whether an absent owner's binding stays for that owner. A holder that is leaving hands the others on.
+func (h *Holder) awaitsOwner(b *binding) bool {
+	_, expected := h.expected[b.generation]
+	return !b.owner.relieved && !h.halting && (expected || !h.draining)
 }
 
 // keepOnlyResults frees an absent owner's state. It must be called again for what a job uses.
@@ -97,7 +108,8 @@ func (h *Holder) keepOnlyResults(o *owner, now clock.Time) {
 		if b.owner != o {
 			continue
 		}
-		if o.relieved && b.refills == nil {
+		if b.refills == nil && !h.awaitsOwner(b) {
+			h.coder.Send(o.link, &wire.Dropped{Binding: b.id, Cause: wire.Full})
 			h.endLeftStream(b, now)
 			continue
 		}

@@ -49,10 +49,10 @@ type binding struct {
 	index               int // in Holder.bindings
 	source              wire.Source
 	positions, expected int
-	detoured            uint64 // the source that it has asked for a detour
-	sourceFrom          int    // the cursor when it began to read its source
-	copyDue             int    // see wire.TopUp
-	toldSecured         int    // see tellSecured
+	detour              detour
+	sourceFrom          int // the cursor when it began to read its source
+	copyDue             int // see wire.TopUp
+	toldSecured         int // see tellSecured
 	sampling            model.Sampling
 	tag                 wire.Tag
 	// A binding's refill has recomputed its log up to refilled, and refills that binding. See refill.go.
@@ -94,16 +94,19 @@ type tenure struct {
 	released  int
 	consumed  wire.Mark  // what the log must match; zero once it has
 	sealing   *wire.Seal // waits for the cursor
-	detour    wire.Data  // what a reader still wants by way of the owner; see detour.go
 	undecided []wire.Key // see startFromStore
 	reusable  int        // the most positions that it may take from the store
 
-	caughtUp    bool // a copying spare has had all that its source had
-	pacedLoad   bool // a standby that is leaving the store at no one's cost
-	awaited     bool // a spare that a stream waits for, or soon will
-	handedOff   bool // see wire.Unbind
-	retireUntil clock.Time
-	service     service
+	caughtUp  bool // a copying spare has had all that its source had
+	pacedLoad bool // a standby that is leaving the store at no one's cost
+	awaited   bool // a spare that a stream waits for, or soon will
+	handedOff bool // see wire.Unbind
+	hasCursor bool // see wire.Bind
+	cut       bool // its stream did not complete, so a resume is likely
+	replaced  bool // see wire.Unbind
+	// An ended binding's results stay until retireUntil. From firmUntil on, they may make way: see remnants.go.
+	retireUntil, firmUntil clock.Time
+	service                service
 }
 
 // contents is what a binding has accepted and computed. It can outlive its generation.
@@ -180,7 +183,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		return nil
 	}
 	b := h.earlierSelf(m)
-	if m.Seeking && (b == nil || b.role != wire.Current || b.yielded || b.generation != m.Earlier) { // another may have got further
+	if m.Seeking && (b == nil || b.role != wire.Current || b.yielded || b.replaced || b.generation != m.Earlier) { // another may have got further
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Missing})
 		return nil
 	}
@@ -188,7 +191,8 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Missing})
 		return nil
 	}
-	if h.judgement.standing == wire.Convicted || !h.takes(m, now) {
+	hasRoom, hasResults := h.takes(m, now), b != nil && m.Role == wire.Current && b.hasResults()
+	if h.judgement.standing == wire.Convicted || !hasRoom && !hasResults {
 		h.stats.Declined++
 		h.report(o, now)
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Full})
@@ -208,6 +212,9 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		h.assign(b, o, m, now)
 		h.takeOver(b, m, blanked, named, now)
 		h.passNamesOn(b, saved)
+		if !hasRoom && !b.stateless { // it delivers them, and its heir only rebuilds
+			h.handBack(b, now)
+		}
 	} else {
 		b = h.newBinding(m)
 		h.assign(b, o, m, now)
@@ -257,7 +264,7 @@ func (h *Holder) assign(b *binding, o *owner, m *wire.Bind, now clock.Time) {
 	b.id, b.in.Reader, b.generation, b.owner, b.role = m.Binding, m.Binding, m.Generation, o, m.Role
 	b.known, b.positions, b.expected = m.Known, m.Positions, min(m.Expected, m.Positions)
 	b.isolation = m.Isolation
-	b.seen, b.acceptedAt, b.born = m.Seen, m.AcceptedAt, m.Born
+	b.seen, b.acceptedAt, b.born, b.hasCursor = m.Seen, m.AcceptedAt, m.Born, m.HasCursor
 	b.readyAt, b.urgent, b.cold, b.workSince = -1, m.Urgent, m.Stored && m.Role == wire.Copying, now
 	b.service.noteReturn(m)
 	h.setTier(b, m.Tier)
@@ -359,15 +366,10 @@ func (h *Holder) owes(b *binding) bool {
 	return !h.sourceCopiesLog && b.log.Len() < b.sourceFrom && !b.stateless || b.replaying() || b.loadsInherited()
 }
 
-// takeYield gives a binding up if it would otherwise wait for inputs that cannot come.
-func (h *Holder) takeYield(b *binding, m *wire.Yield, now clock.Time) {
+func (h *Holder) takeYield(b *binding, now clock.Time) {
 	b.yielding = true
 	if h.overdue(now) {
 		b.sourceFrom = 0 // rebuilding the source is quicker than waiting for an engine that may never return
-	}
-	if m.CutOff && (b.replaying() || b.loadsInherited()) {
-		h.giveUp(b, wire.CutOff, now)
-		return
 	}
 	h.finishYield(b)
 }

@@ -32,10 +32,18 @@ type cache struct {
 }
 
 func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
+	endedAt := now
+	if b.owner.absent {
+		endedAt = b.owner.absentAt - ownerSilence
+	}
 	h.retire(b, now)
+	b.cut, b.replaced = b.cut || m.Linger && !m.Replaced, m.Replaced
+	if m.Replaced && b.role == wire.Copying { // it ran the steps before it became a copy
+		b.role = wire.Current
+	}
 	b.handedOff, b.finished, b.delivered = m.HandedOff, m.Finished, m.Delivered
 	if m.Linger || m.Finished {
-		b.retireUntil = now + resultsTime(m)
+		b.retireUntil, b.firmUntil = endedAt+wire.ResultsTime, endedAt+firmTime(m)
 	}
 	if b.retireUntil > 0 && b.role == wire.Current {
 		h.countResults(b, h.remnantBytes(b))

@@ -12,17 +12,16 @@ import (
 	"fernhollow.example/baton/internal/wire"
 )
 
-// This file hands a draining holder's finished turns and streams to a peer, once its generations have left.
+// This file hands a draining holder's finished turns to a peer, once its generations have left.
 
 // cacheMoveTime is the most that handing turns on adds to a drain.
 const cacheMoveTime = 10 * time.Second
 
 type cacheMove struct {
 	chunkSender
-	target   link.Peer
-	remnants []remnant
-	endAt    clock.Time
-	over     bool
+	target link.Peer
+	endAt  clock.Time
+	over   bool
 
 	received []uint64 // hints that have come since owners were told, at toldAt
 	toldAt   clock.Time
@@ -30,8 +29,11 @@ type cacheMove struct {
 
 func (q *cacheMove) pending() bool { return q.target.Instance != 0 && !q.over }
 
-func (h *Holder) setCacheTarget(target link.Peer) {
-	if h.draining && h.cacheMove.link == nil {
+func (h *Holder) setCacheTarget(target link.Peer, now clock.Time) {
+	if !h.draining {
+		return
+	}
+	if h.remnants.heir, h.remnants.heirAt = target, now; h.cacheMove.link == nil {
 		h.cacheMove.target = target
 	}
 }
@@ -45,18 +47,14 @@ func (h *Holder) moveCache(now clock.Time) {
 	if !q.pending() || q.link == nil && len(h.bindings) > h.Unattended() {
 		return
 	}
-	if q.link == nil && h.store.Kept() == 0 && len(h.remnants.finished) == 0 {
+	if q.link == nil && h.store.Kept() == 0 {
 		h.endCacheMove()
 		return
 	}
 	if q.link == nil {
 		h.beginCacheMove(now)
 	}
-	for ; len(q.remnants) > 0 && !q.link.Ended() && h.mayCopy(q.link); q.remnants = q.remnants[1:] {
-		h.sendRemnant(q.link, q.remnants[0], now)
-	}
-	remnantsWait := len(q.remnants) > 0 && !q.broken(now)
-	if h.sendChunks(&q.chunkSender, now) && !remnantsWait || now >= q.endAt {
+	if h.sendChunks(&q.chunkSender, now) || now >= q.endAt {
 		h.endCacheMove()
 	}
 }
@@ -64,7 +62,7 @@ func (h *Holder) moveCache(now clock.Time) {
 // beginCacheMove lines the chunks up, the most recently used first and each turn from its start, in case time runs out.
 func (h *Holder) beginCacheMove(now clock.Time) {
 	q := &h.cacheMove
-	q.link, q.endAt, q.remnants = h.links.Open(q.target, now), now+cacheMoveTime, h.remnantsToMove()
+	q.link, q.endAt = h.links.Open(q.target, now), now+cacheMoveTime
 	h.store.Each(func(c *store.Chunk) {
 		if h.store.Find(c.Key(), now) != nil {
 			q.chunks = append(q.chunks, c)
@@ -80,7 +78,7 @@ func (h *Holder) beginCacheMove(now clock.Time) {
 
 func (h *Holder) endCacheMove() {
 	q := &h.cacheMove
-	q.target, q.remnants, q.over = link.Peer{}, nil, q.over || q.link != nil
+	q.target, q.over = link.Peer{}, q.over || q.link != nil
 	h.stopSending(&q.chunkSender)
 }
 

@@ -3,53 +3,63 @@ package holder
 import (
 	"slices"
 
-	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
 
-// This file lets a binding that was taken over release its outputs while the link to its source is dead.
-//
-// It has had its inputs before, and needs only their checksums, so those go round by the owner. The subscription
-// stays as it is: it shows when the link works again, and whichever message comes second is a duplicate.
+// This file lets a binding read its source by way of their owner, while the link between the two is dead.
+// The source's outputs would otherwise be given up, and their steps would run again.
 
-// askForDetours is for the sources on some instances.
-func (h *Holder) askForDetours(unheard []uint64) {
+// detourWindows is how many times Config.Window a holder's detours may have under way together.
+const detourWindows = 16
+
+// detour is the way by which a binding reads.
+type detour struct {
+	source  uint64 // that it reads by way of the owner, or 0
+	ordered bool   // by the owner, which is about to replace one end
+	changes int    // see wire.Subscribe
+}
+
+func (b *binding) readsByOwner() bool {
+	return b.in.Source != 0 && b.principal().detour.source == b.in.Source
+}
+
+// tendDetours takes the instances that the holder cannot reach. A binding that was taken over goes round
+// by itself, since it can release none of its results until it has had their inputs again.
+func (h *Holder) tendDetours(unheard []uint64, now clock.Time) {
 	for _, b := range h.bindings {
-		waits := b.owner != nil && b.role == wire.Current && b.in.Source != 0 && b.in.Cursor < b.received()
-		if waits && b.detoured != b.in.Source && slices.Contains(unheard, b.source.Holder.Instance) {
-			b.detoured = b.in.Source
-			h.coder.Send(b.owner.link, &wire.Detour{Data: wire.Data{Pair: b.in.Pair, From: b.in.Cursor, Count: b.received() - b.in.Cursor}})
+		switch dead := slices.Contains(unheard, b.source.Holder.Instance); {
+		case b.owner == nil || b.role != wire.Current || b.refills != nil || b.in.Source == 0:
+		case dead && !b.readsByOwner() && b.in.Cursor < b.received():
+			h.changeWay(b, b.in.Source, now)
+		case !dead && b.readsByOwner() && !b.detour.ordered:
+			h.changeWay(b, 0, now)
 		}
 	}
 }
 
+// takeDetour leaves a binding alone that has been sealed since the owner sent the order.
 func (h *Holder) takeDetour(b *binding, m *wire.Detour, now clock.Time) {
-	if b.undecided != nil {
-		h.reuseForReader(b, m.From, now)
-	}
-	b.detour = m.Data
-	h.pump(b)
-}
-
-// sendDetoured sends the owner the checksum of what has been released since the last.
-func (h *Holder) sendDetoured(b *binding) {
-	left := &b.detour
-	count := min(left.Count, b.released-left.From)
-	if count > 0 && b.owner != nil {
-		h.coder.Send(b.owner.link, &wire.Repeat{Data: wire.Data{Pair: left.Pair, From: left.From, Count: count}, Sum: b.logSums.at[left.From+count]})
-		left.From, left.Count = left.From+count, left.Count-count
-	}
-}
-
-// takeDetoured takes a Repeat from the owner. It needs no credit, since it takes no memory.
-func (h *Holder) takeDetoured(b *binding, s *link.Session, m *wire.Repeat, now clock.Time) {
-	b.in.Trim(&m.Data)
-	if m.Source != b.in.Source || m.From != b.in.Cursor {
+	if b.in.Source != m.Source {
 		return
 	}
-	b.in.Cursor += m.Count
-	if h.confirm(b, b.in.Cursor, m.Sum, now) {
-		h.accepted(b, s, &m.Data, now)
+	if !b.readsByOwner() {
+		h.changeWay(b, m.Source, now)
+	}
+	b.detour.ordered = true
+}
+
+func (h *Holder) changeWay(b *binding, source uint64, now clock.Time) {
+	b.detour = detour{source: source, changes: b.detour.changes + 1}
+	for _, reader := range []*binding{b, b.refill} {
+		if reader == nil || reader.dropped {
+			continue
+		}
+		if reader.in.Link != nil {
+			reader.in.Link.Release()
+		}
+		from := reader.sourceFrom
+		h.connect(reader, now)
+		reader.sourceFrom = from
 	}
 }

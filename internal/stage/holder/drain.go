@@ -60,7 +60,7 @@ type drainWatch struct{ askedAt, unleasedSince clock.Time }
 
 // Drain tells owners to move their generations elsewhere.
 func (h *Holder) Drain(now clock.Time) {
-	h.draining, h.drainWatch = true, drainWatch{now, now}
+	h.draining, h.drainWatch, h.remnants.heirAt = true, drainWatch{now, now}, now
 	h.reportToAll(now)
 }
 
@@ -74,7 +74,7 @@ func (h *Holder) Empty() bool {
 func (h *Holder) Drained(now clock.Time) bool {
 	h.expireExpected(now)
 	h.watchLease(now)
-	unneeded := h.Empty() && len(h.expected) == 0 && !h.remnants.awaited(now)
+	unneeded := h.Empty() && len(h.expected) == 0 && h.Unattended() == 0 && !h.awaitsResume(now)
 	return h.awaitPartingCheck(now) && unneeded || h.drainWatch.hopeless(now)
 }
 

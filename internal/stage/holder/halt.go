@@ -18,7 +18,7 @@ func (h *Holder) Halt(now clock.Time) bool {
 	}
 	h.watchLease(now)
 	needed := func(b *binding) bool { return b.keepsHalt(now) }
-	return h.drainWatch.hopeless(now) || !slices.ContainsFunc(h.bindings, needed) && !h.remnants.awaited(now)
+	return h.drainWatch.hopeless(now) || !slices.ContainsFunc(h.bindings, needed) && !h.awaitsResume(now)
 }
 
 // keepsHalt reports whether a binding may have a result that its stream, or a resume of it, would otherwise compute again.
@@ -30,7 +30,7 @@ func (b *binding) keepsHalt(now clock.Time) bool {
 	case b.owner == nil:
 		return b.role == wire.Current && now < b.retireUntil
 	}
-	return (!b.flushed || now < b.haltsUntil) && !b.owner.absent
+	return !b.flushed || now < b.haltsUntil
 }
 
 // takeFlushed goes by the first such message, since the owner sends one for each report.

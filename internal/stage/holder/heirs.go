@@ -1,30 +1,21 @@
 package holder
 
 import (
-	"slices"
+	"cmp"
 
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
 
-// This file is for a resume that comes to its earlier results only as an heir, since it could not reach them at first.
+// This file is for a stream that comes to its earlier results only as an heir: a resume that could not reach them at first,
+// or a generation whose owner had given this holder up.
 //
 // They are taken over when the spare becomes current, and no sooner: a spare may be dropped at any time, and they would go with it.
 
-// keepInherited leaves for an heir the results that an owner's bindings took over, and had yet to release when it gave
-// them up. The order to take them over may only just have come, with the news that it no longer holds.
-func (h *Holder) keepInherited(o *owner, now clock.Time) {
-	for _, b := range slices.Backward(h.bindings) {
-		if b.owner == o && b.role == wire.Current && b.replaying() && b.refills == nil {
-			h.unbind(b, &wire.Unbind{Linger: true, Delivered: b.delivered}, now)
-		}
-	}
-}
-
-// keptForReturn returns the binding with such results for a resume that has been preempted since, or nil. That names no earlier generation.
+// keptForReturn returns the binding with such results for a stream that has been preempted since, or nil. That names no earlier generation.
 func (h *Holder) keptForReturn(m *wire.Bind) *binding {
-	if !m.Returns || !m.Resumes || m.Role != wire.Current {
+	if !m.Returns || !m.Resumes && !m.HasCursor || m.Role != wire.Current {
 		return nil
 	}
 	b := h.furthest(&wire.Bind{Generation: m.Generation, Tag: m.Tag, Seen: m.Seen, Newest: true})
@@ -37,7 +28,7 @@ func (h *Holder) keptForReturn(m *wire.Bind) *binding {
 // resultsAhead returns an earlier binding of the stream with the results of steps that a spare is about to run, or nil.
 // It may be a copy, as the binding that ran them is after a handover.
 func (h *Holder) resultsAhead(spare *binding, m *wire.Activate) *binding {
-	b := h.furthest(&wire.Bind{Earlier: m.Earlier, Tag: spare.tag, Seen: spare.seen, AcceptedAt: spare.acceptedAt, Newest: spare.acceptedAt != 0})
+	b := h.furthest(&wire.Bind{Earlier: cmp.Or(m.Earlier, spare.generation), Tag: spare.tag, Seen: spare.seen, AcceptedAt: spare.acceptedAt, Newest: spare.acceptedAt != 0})
 	if b == nil || b.begun() <= max(m.Resume, m.Consumed.Length, spare.in.Cursor, b.found) {
 		return nil
 	}
@@ -50,9 +41,6 @@ func (h *Holder) resultsAhead(spare *binding, m *wire.Activate) *binding {
 // inheritResults returns the binding that is to be activated: the spare, or one with more results that has taken its place.
 // That one goes on from the spare's cursor, so all that the spare has told its owner and its source stays true.
 func (h *Holder) inheritResults(spare *binding, m *wire.Activate, now clock.Time) *binding {
-	if returns := m.Waited > 0 && spare.acceptedAt != 0; m.Earlier == 0 && !returns {
-		return spare
-	}
 	b := h.resultsAhead(spare, m)
 	if b == nil {
 		h.record(record.Bound, spare, 0, 0, 0, now)
@@ -62,6 +50,7 @@ func (h *Holder) inheritResults(spare *binding, m *wire.Activate, now clock.Time
 	terms := &wire.Bind{
 		Binding: spare.id, Generation: spare.generation, Role: spare.role, Sampling: spare.sampling, Urgent: spare.urgent, Born: spare.born, Tier: spare.tier,
 		Known: spare.known, Positions: spare.positions, Expected: spare.expected, Seen: spare.seen, AcceptedAt: spare.acceptedAt, NoteBytes: spare.noteBytes,
+		HasCursor: spare.hasCursor,
 	}
 	if b.remnant {
 		h.revive(b, terms)
@@ -76,7 +65,7 @@ func (h *Holder) inheritResults(spare *binding, m *wire.Activate, now clock.Time
 		return spare
 	}
 	h.detach(b, spare.id, now)
-	b.in, b.source, b.sourceFrom, b.toldSecured, b.detoured = spare.in, spare.source, spare.sourceFrom, spare.toldSecured, spare.detoured
+	b.in, b.source, b.sourceFrom, b.toldSecured, b.detour = spare.in, spare.source, spare.sourceFrom, spare.toldSecured, spare.detour
 	b.presumed, b.indexed, spare.in.Link = spare.presumed, wire.Key{}, nil
 	for _, f := range spare.feeds { // readers may subscribe before the order comes
 		early := *f

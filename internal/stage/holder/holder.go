@@ -230,9 +230,9 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Subscribe:
 		return h.subscribe(s, m, now)
 	case *wire.Detour:
-		h.with(m.Source, func(b *binding) { h.takeDetour(b, m, now) })
+		h.with(m.Reader, func(b *binding) { h.takeDetour(b, m, now) })
 	case *wire.Credit:
-		h.credit(m)
+		h.credit(s, m)
 	case *wire.Secured:
 		h.with(m.Source, func(b *binding) { h.takeSecured(b, m) })
 	case *wire.Notes:
@@ -253,7 +253,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Warm:
 		h.links.Open(m.Peer, now)
 	case *wire.Yield:
-		h.with(m.Binding, func(b *binding) { h.takeYield(b, m, now) })
+		h.with(m.Binding, func(b *binding) { h.takeYield(b, now) })
 	case *wire.Pause:
 		h.with(m.Binding, func(b *binding) { h.pause(b, m, now) })
 	case *wire.Seal:
@@ -285,7 +285,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.SendCache:
 		h.noteRelaunched(s, m)
 		h.leaveExpectedToPeer()
-		h.setCacheTarget(m.To)
+		h.setCacheTarget(m.To, now)
 	case *wire.CopyTurn:
 		h.cache.idle.takeCopyTurn(m)
 	case *wire.TurnSent:
@@ -297,7 +297,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.received(s, len(payload), 0, now)
 		return h.takeRemnant(s, m, payload, now)
 	case *wire.Inherited:
-		h.remnants.inherited(m)
+		h.remnants.inherited(m, now)
 	case *wire.Grant:
 		h.takeGrant(s, m.Bytes, now)
 	default:
@@ -337,6 +337,7 @@ func (h *Holder) Tick(now clock.Time) {
 		h.checkLinks(now)
 		h.expireRetired(now)
 		h.expireExpected(now)
+		h.offerRemnants(now)
 		h.giveUpOnSlowReads(now)
 		h.retrySaves()
 		h.applyLimit()

@@ -2,7 +2,6 @@ package holder
 
 import (
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +16,7 @@ import (
 // longJob is the time beyond which a job would hold up timers and I/O if it had the only thread.
 const longJob = 3 * time.Millisecond
 
-// Job is what the model does at one go. Run may be called while other goroutines use the holder.
+// Job is what the model does at one go. Prepare and Run may be called while other goroutines use the holder.
 type Job struct {
 	// Long is set if the job may take over longJob.
 	Long bool
@@ -27,6 +26,7 @@ type Job struct {
 	steps      []model.Step
 	caller     model.Caller
 	bindings   []*binding // of steps
+	ids        []uint64   // of those, which change if a resume takes them over
 	gathered   []bool     // by step: its In and Out are in scratch, since they span blocks
 	scratch    []byte
 	stateBytes int
@@ -36,6 +36,7 @@ type Job struct {
 	err        error       // of the steps, or of the canary
 
 	open                   bool       // verbs may add to it
+	preparing              bool       // see begin.go
 	positions, transferred int        // of steps, and of transfers
 	level                  wire.Level // the highest of its steps
 	watched                bool       // owners are told of it before it runs
@@ -57,33 +58,15 @@ func (j *Job) Open() bool { return j.open }
 // Size is the number of steps in the job, and of their positions.
 func (j *Job) Size() (steps, positions int) { return len(j.steps), j.positions }
 
-// Run does the job. It touches only the states and buffers that Next pinned for it.
+// Run computes the job's steps.
 func (j *Job) Run(engine model.Engine) {
-	for _, state := range j.closing {
-		_ = guard.Call(func() error { state.Close(); return nil }) // the state is gone either way
+	if len(j.steps) == 0 || j.err != nil {
+		return
 	}
-	for i := range j.transfers {
-		t := &j.transfers[i]
-		t.err = guard.Call(func() error { return t.run(engine, j.stateBytes) })
+	for i, b := range j.bindings {
+		j.steps[i].State = b.state
 	}
-	if j.canary != nil {
-		j.err = guard.Call(func() error { return j.canary.run(engine) })
-	}
-	if j.vetting != nil {
-		if err := guard.Call(func() error { return j.vetting.run(engine) }); err != nil {
-			j.err = fmt.Errorf("%w: %w", ErrBroken, err)
-			return
-		}
-		j.vetted.Store(true)
-	}
-	if len(j.steps) > 0 {
-		j.err = guard.Call(func() error {
-			for i, b := range j.bindings {
-				j.steps[i].State = b.stateIn(engine)
-			}
-			return j.caller.Run(engine, j.steps)
-		})
-	}
+	j.err = guard.Call(func() error { return j.caller.Run(engine, j.steps) })
 }
 
 func (b *binding) stateIn(engine model.Engine) model.State {
@@ -107,7 +90,7 @@ func (h *Holder) addStep(b *binding, most int, mayGather bool) int {
 	b.stepping = true
 	b.pins++
 	job.positions += count
-	job.bindings, job.gathered = append(job.bindings, b), append(job.gathered, gather)
+	job.bindings, job.ids, job.gathered = append(job.bindings, b), append(job.ids, b.id), append(job.gathered, gather)
 	job.steps = append(job.steps, model.Step{
 		Position: position, Count: count, PromptLength: b.prompt, In: in[:count*h.inBytes], Out: out,
 	})
@@ -151,9 +134,9 @@ func (h *Holder) leaseOutlastsCall(now clock.Time) bool {
 	return left > max(min(delivery, (left+h.links.SinceRenewal(now))/8), 0)
 }
 
-// Next returns what the model should do now, or nil. The job must be run at once, since its
-// permits were checked at now, and handed to Finish before the next call. If tick is set, Next has
-// been an event like any other, whose messages must go out before the job runs.
+// Next returns what the model should do now, or nil. Unless the job is Preparing, it must be run at once, since its
+// permits were checked at now. It must be handed to Finish before the next call. If tick is set, Next has
+// been an event like any other, whose messages must go out before the job is prepared.
 func (h *Holder) Next(now clock.Time) (job *Job, tick bool) {
 	job = &h.job
 	job.startedAt, job.stateBytes, job.expected = now, h.config.Spec.StateBytes, max(h.costs.Run.Of(0), 1)
@@ -177,6 +160,9 @@ func (h *Holder) Next(now clock.Time) (job *Job, tick bool) {
 		return nil, tick
 	}
 	h.running, job.Long = true, job.expected == 0 || job.expected > longJob
+	if job.preparing = tick || job.needsPreparing(); !job.preparing {
+		h.countSteps(now)
+	}
 	return job, tick
 }
 
@@ -206,7 +192,7 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 	clear(job.bindings)
 	*job = Job{
 		closing: job.closing[:0], transfers: job.transfers[:0], steps: job.steps[:0], bindings: job.bindings[:0],
-		gathered: job.gathered[:0], scratch: job.scratch[:0], caller: job.caller,
+		ids: job.ids[:0], gathered: job.gathered[:0], scratch: job.scratch[:0], caller: job.caller,
 	}
 }
 
@@ -227,7 +213,7 @@ func (h *Holder) finishSteps(job *Job, now clock.Time) {
 	}
 	for i, b := range job.bindings {
 		if job.err != nil && (culprit < 0 || culprit == i) && !b.dropped {
-			h.giveUpWith(b, failure, now)
+			h.failStep(b, &job.steps[i], failure, now)
 		}
 		h.finishStep(b, &job.steps[i], job.gathered[i], now)
 		h.finishRetiring(b, now)
@@ -237,9 +223,18 @@ func (h *Holder) finishSteps(job *Job, now clock.Time) {
 	}
 }
 
+// failStep keeps the results of a prompt's earlier calls. A token's step shows that all before it have been used.
+func (h *Holder) failStep(b *binding, step *model.Step, failure wire.Dropped, now clock.Time) {
+	b.stepping = false
+	owes := b.owner != nil && b.refills == nil && step.Position < b.known && step.Position > b.inherited
+	if h.failState(b, owes, failure, now); !b.dropped {
+		h.record(record.Spoiled, b, step.Position, step.Count, 0, now)
+	}
+}
+
 func (h *Holder) finishStep(b *binding, step *model.Step, gathered bool, now clock.Time) {
 	b.stepping, b.queued = false, false
-	if !b.dropped {
+	if !b.dropped && !b.stateless {
 		h.blank(b, step.Out, step.Position)
 		if step.Notes != nil {
 			h.keepNotes(b, step.Position, step.Notes)

@@ -74,8 +74,8 @@ func (h *Holder) checkLinks(now clock.Time) {
 	if !slices.Equal(before, unheard) {
 		h.reportToAllSoon(now)
 	}
-	if len(unheard) > 0 {
-		h.askForDetours(unheard)
+	if len(before)+len(unheard) > 0 {
+		h.tendDetours(unheard, now)
 	}
 }
 

@@ -341,9 +341,12 @@ func (h *Holder) shrinkStore(bytes int64) bool {
 
 func (h *Holder) makeRoomFor(b *binding, bytes int64, now clock.Time) bool {
 	if b.isBatch() {
-		return h.freeIdle(bytes, now)
+		h.freeIdle(bytes, now)
+	} else {
+		h.makeRoom(bytes, now)
 	}
-	return h.makeRoom(bytes, now)
+	h.dropLateResults(b, bytes, now)
+	return h.free() >= bytes
 }
 
 // makeRoom frees what no higher tier depends on, and reports whether some bytes are then free.

@@ -82,14 +82,14 @@ func (h *Holder) permit(o *owner, m *wire.Permit, now clock.Time) {
 	}
 }
 
-// raiseTerm drops the bindings that the owner took back while it could not reach us.
+// raiseTerm ends the bindings that the owner took back while it could not reach us.
 func (h *Holder) raiseTerm(o *owner, term uint32, now clock.Time) {
 	if o.raise(term) {
-		h.keepInherited(o, now)
 		h.dropAll(o, now)
 	}
 }
 
+// dropAll ends an owner's bindings without its word. They leave their results, unless those have had their time.
 func (h *Holder) dropAll(o *owner, now clock.Time) {
 	for _, b := range slices.Backward(h.bindings) {
 		if b.owner != o {
@@ -98,7 +98,14 @@ func (h *Holder) dropAll(o *owner, now clock.Time) {
 		if !o.absent { // or it has been expected since then
 			h.expect(b, now)
 		}
-		h.drop(b, now)
+		switch runs := b.role == wire.Current && b.refills == nil; {
+		case runs && !o.absent && !o.link.Ended(): // its heir may be here too: see heirs.go
+			h.unbind(b, &wire.Unbind{Linger: true, Replaced: !b.replaying(), Delivered: b.surelyDelivered()}, now)
+		case runs && b.hasCursor:
+			h.endLeftStream(b, now)
+		default:
+			h.drop(b, now)
+		}
 	}
 }
 

@@ -26,13 +26,13 @@ func (h *Holder) connect(b *binding, now clock.Time) {
 	}
 	b.sourceFrom, b.toldSecured = b.in.Cursor, 0
 	s := b.owner.link
-	if b.source.Holder.Instance != 0 {
+	if b.source.Holder.Instance != 0 && !b.readsByOwner() {
 		s = h.links.Open(b.source.Holder, now)
 	}
 	b.in.Subscribe(&h.coder, s, wire.Subscribe{
 		Sum: b.inSums.at[b.in.Cursor], Has: b.received(), Credit: h.creditFor(b),
 		Stage: h.config.Stage, Copy: b.role == wire.Copying, CatchUp: b.urgent, Refill: b.refills != nil,
-		Compare: b.role == wire.Copying && (b.presumed || b.replaying()),
+		Compare: b.role == wire.Copying && (b.presumed || b.replaying()), Changes: b.principal().detour.changes,
 	})
 }
 
@@ -46,6 +46,9 @@ func (h *Holder) window(b *binding) int {
 	window := h.leastWindow()
 	if twoCalls := 2 * h.sliceSize(); twoCalls > window { // the next arrives while one runs
 		window = max(window, min(twoCalls+window, h.roomForInputs(b)))
+	}
+	if b.readsByOwner() {
+		window = min(window, max(detourWindows*h.leastWindow()/max(h.stats.Live, 1), 2))
 	}
 	if b.role == wire.Rebuilding || b.resume >= b.known {
 		// Rebuilds come in a herd, whose inputs would fill the network ahead of tokens. So each begins
@@ -173,10 +176,6 @@ func (h *Holder) takeRepeat(s *link.Session, m *wire.Repeat, now clock.Time) err
 	}
 	if m.From+m.Count > b.received() {
 		return codec.ErrMalformed
-	}
-	if s == b.owner.link {
-		h.takeDetoured(b, s, m, now)
-		return nil
 	}
 	b.in.Trim(&m.Data)
 	if b.role == wire.Copying {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
@@ -15,29 +16,42 @@ import (
 // stage, its tokens. A resume takes it over as it would any stateless binding: it releases those outputs
 // again, and hands back when a new input comes, so that its heir only rebuilds.
 
-// remnantOverhead is about what a binding itself takes.
-const remnantOverhead = 2 << 10
+const (
+	// remnantOverhead is about what a binding itself takes.
+	remnantOverhead = 2 << 10
+	// Results that no resume has come for at once keep one part in lateShare of the memory. Beyond
+	// that the oldest make way, or a flood of hang-ups would keep all work out.
+	lateShare = 64
+)
 
 // remnant has beside its binding what searches go by, since thousands may wait.
 type remnant struct {
 	*binding
-	tag          wire.Tag
-	since, until clock.Time
-	handedOn     bool // a peer has it too
+	tag                     wire.Tag
+	since, firmUntil, until clock.Time
+	late                    bool // past firmUntil
+	offeredTo               *link.Session
+	declinedAt              clock.Time // by a peer that had no room
+	handedOn                bool       // a peer has it too
 }
 
 // remnants are not among Holder.bindings. Their memory is claimed.
 type remnants struct {
-	// All stay until they expire, and a drain waits up to lingerTime for each. It can hand on those of finished streams: see remnantmove.go.
+	// A drain waits lingerTime for the resume of a cut stream. The rest it hands on: see remnantmove.go.
 	cut, finished []remnant
 	// bytes is all results that outlast their state, also of bindings that have yet to lose it. See countResults.
 	bytes int64
+	// lateBytes is those that count here instead, since they may make way.
+	lateBytes int64
+	// heir is the peer that an owner last named for them, at heirAt. Until one has, that is when the drain began.
+	heir   link.Peer
+	heirAt clock.Time
 }
 
-// resultsTime is how long an ended generation's results stay for a resume.
-func resultsTime(m *wire.Unbind) time.Duration {
+// firmTime is how long an ended generation's results stay, whatever else wants the memory.
+func firmTime(m *wire.Unbind) time.Duration {
 	if m.HeldUp {
-		return ownerPatience
+		return wire.ResultsTime
 	}
 	return lingerTime
 }
@@ -106,7 +120,7 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 	if b.finished {
 		list = &r.finished
 	}
-	*list = append(*list, remnant{binding: b, tag: b.tag, since: now, until: b.retireUntil})
+	*list = append(*list, remnant{binding: b, tag: b.tag, since: b.retireUntil - wire.ResultsTime, firmUntil: b.firmUntil, until: b.retireUntil})
 }
 
 // hasResults reports whether a retired binding has any that a resume could use, or is computing its first.
@@ -135,6 +149,9 @@ func (h *Holder) takeRemnants(matches func(remnant) bool, take func(*binding)) {
 			if !matches(r) {
 				return false
 			}
+			if r.late {
+				h.remnants.lateBytes -= r.claimed
+			}
 			h.relist(r.binding)
 			take(r.binding)
 			return true
@@ -154,4 +171,24 @@ func (h *Holder) revive(b *binding, m *wire.Bind) {
 
 func (h *Holder) expireRemnants(by, now clock.Time) {
 	h.takeRemnants(func(r remnant) bool { return r.until <= by }, func(b *binding) { h.drop(b, now) })
+	for i := range h.remnants.finished {
+		if r := &h.remnants.finished[i]; !r.late && now >= r.firmUntil {
+			h.memory.retry = true
+			h.countResults(r.binding, 0)
+			r.late, h.remnants.lateBytes = true, h.remnants.lateBytes+r.claimed
+		}
+	}
+}
+
+// dropLateResults frees them, the oldest first, until a binding can have some bytes. Their share goes
+// only to a generation that runs alone, and so could get the memory in no other way.
+func (h *Holder) dropLateResults(needy *binding, bytes int64, now clock.Time) {
+	kept := h.capacity() / lateShare
+	if needy.role == wire.Current && h.stats.Live == 1 {
+		kept = 0
+	}
+	wanted := func() bool { return h.remnants.lateBytes > kept && h.free() < bytes }
+	if wanted() {
+		h.takeRemnants(func(r remnant) bool { return r.late && wanted() }, func(b *binding) { h.drop(b, now) })
+	}
 }

@@ -167,7 +167,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	if o.live > 0 {
 		o.link.WillSend(now + o.reportEvery)
 	}
-	if o.bindings > 0 || len(h.bindings) > 0 || report.Results > 0 || h.running || len(h.unheard) > 0 {
+	if o.bindings > 0 || len(h.bindings) > 0 || report.Results > 0 || h.draining && h.Remnants() > 0 || h.running || len(h.unheard) > 0 {
 		h.reportBy(o, now+h.reportInterval(o))
 	} else {
 		r.idleAreDue = false

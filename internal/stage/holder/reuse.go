@@ -51,10 +51,10 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 		if !earlier && !demoted || b.tag != m.Tag || b.seen.Length > m.Seen.Length || b.refills != nil {
 			return
 		}
-		if b.isSpentVictim(m.Seen.Length) {
+		if b.isSpentVictim(m.Seen.Length) || b.replaced && m.Role == wire.Copying {
 			return
 		}
-		if best == nil || cmp.Or(cmp.Compare(best.role, b.role), b.begun()-best.begun()) > 0 {
+		if best == nil || cmp.Or(cmp.Compare(best.rank(), b.rank()), b.begun()-best.begun()) > 0 {
 			best = b
 		}
 	}
@@ -63,6 +63,14 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 	}
 	h.eachRemnant(m.Tag, consider)
 	return best
+}
+
+// rank is a binding's role as a source of results. One that was replaced is no better than a copy of its heir.
+func (b *binding) rank() wire.Role {
+	if b.replaced {
+		return wire.Copying
+	}
+	return b.role
 }
 
 // continues reports whether a binding is a generation's, or was last taken from it by name, as by a resume's first try.

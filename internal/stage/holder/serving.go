@@ -25,19 +25,19 @@ var errTooManyEarly = errors.New("too many subscriptions to bindings that do not
 // feed is one reader of a binding's log.
 type feed struct {
 	flow.Feed
-	consumed   wire.Mark    // what the reader had before; zero once the log has matched it
-	has        int          // see wire.Subscribe
-	secured    int          // see wire.Secured
-	told       int          // the standby's length when its owner was last told
-	doubts     trust.Doubts // that a copying reader has been told
-	copying    bool
-	compares   bool  // a copying reader is owed a checksum; see wire.Subscribe
-	caughtUp   bool  // a copying reader has been told that it had everything
-	catchUp    bool  // the reader is about to take over
-	exporting  bool  // a transfer for it is running, or being sent
-	awaitsLink bool  // in copyWindow.waiting
-	mark       uint8 // see Export.Mark
-	closed     bool
+	consumed     wire.Mark    // what the reader had before; zero once the log has matched it
+	has, changes int          // see wire.Subscribe
+	secured      int          // see wire.Secured
+	told         int          // the standby's length when its owner was last told
+	doubts       trust.Doubts // that a copying reader has been told
+	copying      bool
+	compares     bool  // a copying reader is owed a checksum; see wire.Subscribe
+	caughtUp     bool  // a copying reader has been told that it had everything
+	catchUp      bool  // the reader is about to take over
+	exporting    bool  // a transfer for it is running, or being sent
+	awaitsLink   bool  // in copyWindow.waiting
+	mark         uint8 // see Export.Mark
+	closed       bool
 }
 
 func (h *Holder) subscribe(s *link.Session, m *wire.Subscribe, now clock.Time) error {
@@ -52,6 +52,7 @@ func (h *Holder) subscribe(s *link.Session, m *wire.Subscribe, now clock.Time) e
 		f = new(feed)
 	}
 	f.Feed, f.copying, f.catchUp, f.compares, f.has = flow.NewFeed(s, m), m.Copy, m.CatchUp, m.Compare, m.Has
+	f.changes = m.Changes
 	if m.Copy {
 		f.secured = m.From // as after a handover. The stage before would otherwise take it that there is no standby
 	} else {
@@ -86,6 +87,9 @@ func (h *Holder) adoptEarly(b *binding, now clock.Time) {
 }
 
 func (h *Holder) addFeed(b *binding, f *feed, now clock.Time) {
+	if slices.ContainsFunc(b.feeds, func(later *feed) bool { return later.Pair() == f.Pair() && later.changes > f.changes }) {
+		return
+	}
 	if b.undecided != nil && !f.copying {
 		h.reuseForReader(b, f.Next(), now)
 	}
@@ -117,13 +121,13 @@ func (h *Holder) unsubscribe(s *link.Session, pair wire.Pair) {
 	}
 }
 
-func (h *Holder) credit(m *wire.Credit) {
+func (h *Holder) credit(s *link.Session, m *wire.Credit) {
 	b, feeds := h.byID.Get(m.Source), h.early
 	if b != nil {
 		feeds = b.feeds
 	}
 	for _, f := range feeds {
-		if f.Pair() == m.Pair {
+		if f.Pair() == m.Pair && f.Link == s {
 			f.Credit = max(f.Credit, m.UpTo)
 			if m.CatchUp {
 				f.catchUp, f.caughtUp = true, false
@@ -172,7 +176,6 @@ func (h *Holder) pump(b *binding) {
 			h.congested.Add(b)
 		}
 	}
-	h.sendDetoured(b)
 	if !h.copiesLog {
 		h.forgetLog(b, b.secured())
 	}

@@ -86,10 +86,10 @@ func (t *transfer) run(engine model.Engine, stateBytes int) error {
 	return t.to.stateIn(engine).Import(state, t.count)
 }
 
-// failTransfer gives up a binding's state. An export has not spoilt the results of its steps, so those are still delivered.
-func (h *Holder) failTransfer(b *binding, export bool, failure wire.Dropped, now clock.Time) {
+// failState gives up a binding's state. That has not spoilt the results of its earlier steps, so it still delivers any that are owed.
+func (h *Holder) failState(b *binding, owes bool, failure wire.Dropped, now clock.Time) {
 	switch {
-	case !export || b.dropped || b.role != wire.Current || b.log.Len() <= b.resume:
+	case !owes || b.dropped || b.role != wire.Current || b.log.Len() <= b.resume:
 		h.giveUpWith(b, failure, now)
 	case b.stateless: // by another export of this job
 	case b.owner == nil:
@@ -110,7 +110,7 @@ func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 		failure := h.callFailed(t.err, 1)
 		failure.Transfer = true
 		if h.engine.failure == nil && (t.from != nil || !h.importAgain(b, now)) {
-			h.failTransfer(b, t.from != nil, failure, now)
+			h.failState(b, t.from != nil, failure, now)
 		}
 	} else if t.from != nil {
 		t.from.inSums.encode(parts.inSums, t.start)

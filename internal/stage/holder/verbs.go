@@ -2,7 +2,6 @@ package holder
 
 import (
 	"fernhollow.example/baton/endpoint/link"
-	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -31,10 +30,9 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 	if !h.take(b, work) {
 		return 0
 	}
-	position, kind, counter := b.log.Len(), record.Stepped, &h.stats.Steps
+	position := b.log.Len()
 	switch {
-	case b.role != wire.Current || position < b.resume:
-		kind, counter = record.Rebuilt, &h.stats.Rebuilt
+	case b.rebuilds():
 		most = min(most, max(b.resume, b.limit)-position)
 	case !b.owner.covers(now):
 		b.owner.parked = append(b.owner.parked, b)
@@ -44,12 +42,10 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 		most = min(most, from-position)
 	}
 	count := h.addStep(b, min(most, b.room-position, b.computable()-position), gather)
-	*counter += uint64(count)
 	h.doubt(b, position)
 	if position < b.prompt {
 		b.steppedAt = now
 	}
-	h.record(kind, b, position, count, 0, now)
 	job.level, job.open = max(job.level, level), !alone
 	job.watched = job.watched || level != wire.Trusted
 	return count

@@ -100,10 +100,10 @@ func (h *Holder) dropHollowCopies(now clock.Time) {
 
 func (b *binding) isSavedVictim() bool { return b.service.saveUntil != 0 }
 
-// isSpentVictim reports whether a binding was preempted, and a resume with some tokens needs none of its results.
-// The generation's next launch has the saved state, and is the one to take over.
+// isSpentVictim reports whether a binding was preempted or replaced, and a resume with some tokens needs none of its results.
+// The generation's next launch or its heir has the state, and is the one to take over.
 func (b *binding) isSpentVictim(seen int) bool {
-	return b.service.saved.left && b.computed() < b.prompt+seen
+	return (b.service.saved.left || b.replaced) && b.computed() < b.prompt+seen
 }
 
 // passNamesOn is for a resume that has taken a binding over. If that had left, it has only

@@ -80,6 +80,10 @@ func (w *Worker) run(n *node.Node, engine model.Engine, job *holder.Job, turns *
 	if turns != nil && job.Long {
 		turns.AllowPreemption()
 	}
+	if job.Preparing() {
+		job.Prepare(engine)
+		n.Inspect(func(now clock.Time) { w.Begin(job, now) })
+	}
 	job.Run(engine)
 	more := false
 	finish := func(now clock.Time) {

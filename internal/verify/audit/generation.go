@@ -55,6 +55,8 @@ type binding struct {
 	wasBound, hadSteps, wasFreed   moment
 	// entries are the holder's events, in its own order.
 	entries []entry
+	// fruitless is how many of its last steps were in a call that failed, if it went on to deliver the others.
+	fruitless int32
 }
 
 // origin is the sender of accepted frames: a binding, nil for the owner, and its lease proof.
@@ -105,6 +107,8 @@ func (g *generation) add(p *Process, e *record.Event) {
 	case record.Bound:
 		b := g.binding(e.Stage, e.Binding)
 		b.holder, b.wasBound = p, p.last
+	case record.Spoiled:
+		g.binding(e.Stage, e.Binding).fruitless = int32(e.Count)
 	case record.Dropped:
 		b := g.binding(e.Stage, e.Binding)
 		b.holder, b.dropped = p, e.At

@@ -2,8 +2,6 @@ package sim
 
 import (
 	"math/rand/v2"
-	"slices"
-	"time"
 
 	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/owner"
@@ -65,16 +63,6 @@ func (c *client) cellsReached() int {
 		reached[c.world.cellOf[generation]] = true
 	}
 	return max(len(reached), 1)
-}
-
-// resultsLimit is how long a stage may keep an ended stream's results. A relayed one's wait for a front that may be frozen,
-// and those of a gateway that was cut off for another.
-func (w *world) resultsLimit() time.Duration {
-	relayed := func(p *process) bool { return p.owner != nil && p.owner.Stats().Cells > 1 }
-	if slices.ContainsFunc(w.processes, relayed) || slices.ContainsFunc(w.clients, func(c *client) bool { return c.cutOff }) {
-		return absenceLimit
-	}
-	return freeLimit
 }
 
 // lostToChecks counts the processes that a poison has ended with no request's help. A larger fleet has more checks.

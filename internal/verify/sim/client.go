@@ -33,6 +33,7 @@ type client struct {
 	// refusedBy is the gateway that last refused it. As the proxy does, it tries another first.
 	refusedBy *process
 	via       *process // if set, the only gateway that it uses
+	unsigned  bool     // its cursors earn a resume no privilege
 	refusal   error    // the latest
 	// follows is the conversation's last turn, if there was one.
 	follows *client
@@ -161,7 +162,7 @@ func (c *client) connect() {
 		c.request.Tag[0] += 1 << 32
 	}
 	request := c.request
-	request.Seen, request.Resumed = slices.Clone(request.Seen), request.Resumed || request.Earlier.Generation != 0
+	request.Seen, request.Resumed = slices.Clone(request.Seen), request.Resumed || request.Earlier.Generation != 0 && !c.unsigned
 	owner.NameRequest(&request, w.spec, true)
 	gateway.turn(func(now clock.Time) {
 		if s.offer(&request, s, now); s.asked {

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/gateway/owner"
 )
 
 func TestADrainingStageWithNoPeerFinishesItsWork(t *testing.T) {
@@ -37,13 +39,19 @@ func TestAPausedDrainingStageLeavesItsWorkToAPeer(t *testing.T) {
 	s.finish()
 }
 
-func TestADrainingStageDoesNotWaitLongForADeadGateway(t *testing.T) {
-	s := newScript(t, replicas(1))
-	stage := s.at(s.streaming(10), 1)
-	stage.drain()
-	s.gateway().die(false)
-	s.runFor(14 * time.Second)
-	s.expect(stage.dead, "the stage has not left")
+func TestADrainingStageWaitsForADeadGatewaysClientsOnlyIfTheyCanResume(t *testing.T) {
+	for _, resumable := range []bool{false, true} {
+		s := newScript(t, replicas(1))
+		c := s.send(0, owner.Request{Prompt: randomPrompt(s.random, 10), MaxTokens: 200, Resumable: resumable})
+		s.awaitTokens(c, 5)
+		stage := s.at(c, 1)
+		stage.drain()
+		s.gateway().die(false)
+		s.runFor(14 * time.Second)
+		s.expect(stage.dead != resumable, "resumable: %v; it has left: %v", resumable, stage.dead)
+		s.runFor(resultsLimit - 14*time.Second)
+		s.expect(stage.dead, "the stage has not left")
+	}
 }
 
 func TestAnEarlierPauseDoesNotHoldUpTheLastStagesDrain(t *testing.T) {

@@ -114,7 +114,7 @@ func TestKnownAStreamRunsBesideItsResumeOnANewcomer(t *testing.T) {
 }
 
 // The first holder is let go because it has an heir, and that hands back before it has rebuilt anything.
-func TestKnownAResumeRedoesAStepIfTheHeirHaltsToo(t *testing.T) {
+func TestAResumeRedoesNoStepIfTheHeirHaltsToo(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, oneStage, replicas(2), func(s *setup) { s.standby, s.cost = placement.Never, time.Millisecond })
 	c := s.streaming(2000)
@@ -130,7 +130,8 @@ func TestKnownAResumeRedoesAStepIfTheHeirHaltsToo(t *testing.T) {
 	s.runFor(time.Second)
 	c.request.Seen = c.request.Seen[:len(c.request.Seen)-1]
 	c.connect()
-	known.Fails(t, "halt-and-resume-redo-step", atMost("steps that ran again", s.finish().RedoneSteps, 0))
+	redone := s.finish().RedoneSteps
+	s.expect(redone == 0, "measured: %d steps ran again", redone)
 }
 
 // The stage leaves 5 s after the gateway has its last token, which the client never gets.

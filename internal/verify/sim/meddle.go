@@ -127,7 +127,7 @@ var (
 		{"Prefer", func(m *whim) { m.gateway.Prefer(m.someCopy(), m.now) }},
 		{"Preempt", func(m *whim) { m.gateway.Preempt(m.generation, m.now) }},
 		{"CallOff", func(m *whim) { m.gateway.CallOff(m.generation, m.now) }},
-		{"Strand", func(m *whim) { m.gateway.Strand(m.generation, m.stage, m.now) }},
+		{"Detour", func(m *whim) { m.gateway.Detour(m.generation, m.stage, m.now) }},
 		{"Announce", func(m *whim) { m.gateway.Announce(m.someCopy(), m.now) }},
 		{"Revoke", func(m *whim) { m.gateway.Revoke(m.peer, meddled) }},
 		{"Forget", func(m *whim) { m.gateway.Forget(m.peer, meddled) }},

@@ -44,7 +44,7 @@ var cellsMutants = []policyMutant{
 		{"gateway/relay/backs.go", " || b.link.Unreachable()", ""},
 	}},
 	{"results wait for a frozen front", "TestRelayedStreamGoesOnAfterItsFrontsPause", []patch{
-		{"stage/holder/remnants.go", "if m.HeldUp {", "if false {"},
+		{"stage/holder/cache.go", "endedAt+wire.ResultsTime", "endedAt+lingerTime"},
 	}},
 	{"routes at once after a pause", "TestStreamsGoOnSoonAfterTheirGatewayWakes", []patch{
 		{"gateway/steer/steer.go", "s.tendUnrouted(now)", ""},

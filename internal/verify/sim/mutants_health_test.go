@@ -100,8 +100,8 @@ var healthMutants = []policyMutant{
 	{"lost packets", "TestLossyNetworkCausesNoFailover", []patch{
 		{"gateway/health/strain.go", "s.LostPackets()", "false"},
 	}},
-	{"a report before outputs are given up", "TestAHealthyStageOnABlamedMachineKeepsItsSteps", []patch{
-		{"gateway/steer/replace.go", "if stalls && ", "if (stalls || true) && "},
+	{"detours", "TestAStageThatReachesNoOtherDeliversByItsGateway", []patch{
+		{"gateway/steer/replace.go", "if p.holder.Stalls(other) && ", "if false && "},
 	}},
 	{"patience with a lossy machine", "TestLossyMachineThatCannotBeLeftSeldomLosesItsWork", []patch{
 		{"gateway/health/silence.go", "timeout = max(timeout, cutTime)", ""},

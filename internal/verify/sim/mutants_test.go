@@ -50,7 +50,7 @@ var mutants = []struct {
 		{"../endpoint/link/session.go", "if now < s.provenUntil {", "if true {"},
 	}},
 	{"permit", audit.StepOnce, []patch{
-		{"stage/holder/verbs.go", "!b.owner.covers(now)", "false"},
+		{"stage/holder/permit.go", "return now < p.until", "return true"},
 	}},
 	{"one offer", audit.StepOnce, []patch{
 		{"stage/holder/verbs.go", "!b.offered || work", "work"},
@@ -138,7 +138,7 @@ var mutants = []struct {
 		{"gateway/health/sought.go", "h.Verdict == Gone", "h.Verdict >= Unreachable"},
 	}},
 	{"results for a resume", audit.StepOnce, []patch{
-		{"stage/holder/remnants.go", "return lingerTime", "return 0"},
+		{"stage/holder/cache.go", "endedAt+wire.ResultsTime", "endedAt"},
 	}},
 	{"seal number", audit.StepOnce, []patch{
 		{"gateway/owner/repair.go", " && m.Number == b.seal.Number", ""},

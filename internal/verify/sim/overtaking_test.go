@@ -262,8 +262,8 @@ func (s *script) expectKeptStandby(events []recorded, generation uint64, stage i
 	s.expect(!elsewhere || reigns > 1, "stage %d stayed where it was, and got another standby", stage)
 }
 
-// The stage was handed over, and its heir has yet to rebuild the positions that the client has missed. They
-// are computed once more whether or not the client resumes.
+// The stage was handed over, and its heir has yet to rebuild the positions that the client has missed. The
+// resume gets their results from the first holder, and the rebuild begins again.
 func TestAResumeThatEndsARebuildRedoesNoStep(t *testing.T) {
 	for stage := range 3 {
 		s := newScript(t, replicas(2))
@@ -287,7 +287,7 @@ func TestAResumeThatEndsARebuildRedoesNoStep(t *testing.T) {
 			for position := e.From; position < e.From+e.Count && (e.Kind == record.Stepped || e.Kind == record.Rebuilt); position++ {
 				at := [2]int{e.Stage, position}
 				runs[at]++
-				s.expect(runs[at] == 1 || runs[at] == 2 && e.Stage == stage, "stage %d computed position %d %d times", e.Stage, position, runs[at])
+				s.expect(runs[at] == 1 || runs[at] <= 3 && e.Stage == stage && e.Kind == record.Rebuilt, "stage %d computed position %d %d times", e.Stage, position, runs[at])
 			}
 		}
 		s.expect(redone == 0, "stage %d: %d steps ran again", stage, redone)

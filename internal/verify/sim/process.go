@@ -339,6 +339,10 @@ func (p *process) runJob(now clock.Time) (ran bool) {
 	}
 	p.engine.job, ran = usage{}, true
 	defer p.engine.exitOnPanic()
+	if p.job.Preparing() {
+		p.job.Prepare(&p.engine)
+		p.holder.Begin(p.job, now)
+	}
 	p.job.Run(&p.engine)
 	return ran
 }

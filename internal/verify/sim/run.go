@@ -28,6 +28,8 @@ const (
 	crawlLimit = 6 * runLimit
 	// freeLimit is how soon state must be freed once nobody wants it.
 	freeLimit = 10 * time.Second
+	// resultsLimit is how long a stage may keep an ended stream's results.
+	resultsLimit = 38 * time.Second
 	// absenceLimit is how long a stage may keep results for a gateway that it does not hear.
 	absenceLimit = 32 * time.Second
 	// cacheMoveLimit is how long a draining stage may try to reach the heir of its stored turns.
@@ -376,8 +378,8 @@ func (w *world) awaitZeroState() {
 	keepsResults := func(p *process) bool { return !p.dead && p.holder != nil && p.holder.Remnants() > 0 }
 	freed := func() bool { return !slices.ContainsFunc(w.processes, keepsResults) }
 	// A stage counts from when it hears of a stream's end, which may have been held up by the last fault.
-	if !w.runUntil(w.resultsLimit(), freed) && !w.runUntil(w.droppedAt+w.resultsLimit()-w.now, freed) {
-		w.problem("a stage still keeps a stream's results, %v after its state", w.resultsLimit())
+	if !w.runUntil(resultsLimit, freed) && !w.runUntil(w.droppedAt+resultsLimit-w.now, freed) {
+		w.problem("a stage still keeps a stream's results, %v after its state", resultsLimit)
 	}
 	awaitsGateway := func(p *process) bool { return !p.dead && p.holder != nil && p.holder.Unattended() > 0 }
 	if !w.runUntil(absenceLimit, func() bool { return !slices.ContainsFunc(w.processes, awaitsGateway) }) {

@@ -89,3 +89,26 @@ func TestASourceThatIsBlamedWithItsReaderKeepsItsSteps(t *testing.T) {
 		s.expect(again == 0, "%v was given up", source)
 	}
 }
+
+func TestAStageThatReachesNoOtherDeliversByItsGateway(t *testing.T) {
+	t.Parallel()
+	shapes := map[string]func(*setup){"no standbys": func(*setup) {}, "standbys": standbys, "large logs": wideActivations}
+	for name, change := range shapes {
+		for stage := range 3 {
+			s := newScript(t, change, func(s *setup) { s.ownHosts = true })
+			victim := s.at(s.streaming(20), stage)
+			for i := range 8 {
+				s.newClient(time.Duration(i)*50*time.Millisecond, 200, 50)
+			}
+			s.runFor(200 * time.Millisecond)
+			s.after(10*time.Second, s.network.partition(&cut{blocks: func(from, to *process) bool {
+				return from.holder != nil && to.holder != nil && (from == victim || to == victim)
+			}}))
+			redone := s.verdict().RedoneSteps
+			s.expect(redone+s.stepsAgain() == 0, "measured: %s, stage %d: %d steps ran again", name, stage, redone)
+			for _, c := range s.clients {
+				s.expect(c.err == nil && c.longestWait < 5*time.Second, "measured: %s, stage %d: a wait of %v, and then %v", name, stage, c.longestWait, c.err)
+			}
+		}
+	}
+}
