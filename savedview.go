@@ -34,6 +34,17 @@ type savedView struct {
 	Vacated  []link.Peer        `json:"vacated"`
 }
 
+// stages returns the last known holder of each stage's name.
+func (v savedView) stages() []link.Peer {
+	all := v.Vacated
+	for _, record := range v.Records {
+		if info, _ := roster.Decode(record); info.Role == roster.Stage {
+			all = append(all, link.PeerOf(record))
+		}
+	}
+	return all
+}
+
 // View returns the processes that the gateway knows of, in no order. It outlasts the directory, and has the guests
 // that no directory lists. The caller must not change their Meta.
 func (g *Gateway) View() []directory.Record { return g.process.Node.Watched() }
@@ -80,6 +91,7 @@ func (g *Gateway) hostGuests(starting context.Context) {
 		return
 	}
 	if view, err := g.readView(); err == nil {
+		n.Do(func(clock.Time) { g.owner.RecallVacated(view.stages()) }) // they may lack the directory, even if this gateway has it
 		go g.startAsGuest(starting, view, clerk.LeaseLength())
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		g.process.Config.Logger.Warn("cannot read the saved view, so the gateway needs the directory to start", "error", err)
@@ -119,7 +131,6 @@ func (g *Gateway) startAsGuest(starting context.Context, view savedView, lease t
 			continue
 		}
 		p.Node.Recall(others)
-		p.Node.Do(func(clock.Time) { g.owner.RecallVacated(view.Vacated) })
 		if listed := p.Node.Listed(); len(listed) > 0 {
 			g.visit(name, listed[0].Epoch.Incarnation, lease)
 		}

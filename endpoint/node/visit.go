@@ -100,7 +100,7 @@ func (n *Node) Listed() (records []directory.Record) {
 
 // InviteGuests adds those that it finds to the Watch, until the node stops. vacancies and urgent run under the lock.
 // It calls stranded if the node should become a guest itself.
-func (n *Node) InviteGuests(vacancies, urgent func() []link.Peer, stranded func()) {
+func (n *Node) InviteGuests(vacancies, urgent func(clock.Time) []link.Peer, stranded func()) {
 	for n.sleep(n.ctx, jury.InviteEvery) {
 		var invitations []jury.Invitation
 		var isStranded bool

@@ -30,7 +30,8 @@ type Invitation struct {
 	// Incarnation and Lease are the fleet's.
 	Incarnation uint64
 	Lease       time.Duration
-	// GuestsOnly means that the gateway has the directory. It makes no guest, but may use another gateway's.
+	// GuestsOnly means that the gateway has the directory, or no lease. It may use another gateway's guest, and makes
+	// one only of a stage that has lost its jury, and so loses nothing.
 	GuestsOnly bool
 }
 
@@ -79,7 +80,7 @@ func (c *Court) RenewGuest(now clock.Time) time.Duration {
 // [Court.KeepsInstance]. One that would lose work by that waits, since the directory may yet renew its lease.
 func (c *Court) MayVisit(i Invitation, mayStartAnew func(clock.Time) bool, now clock.Time) bool {
 	if i.GuestsOnly {
-		return false
+		return c.KeepsInstance(now) && c.Stranded(now)
 	}
 	return c.KeepsInstance(now) || !c.links.Leased(now) && mayStartAnew(now)
 }
@@ -114,7 +115,7 @@ func (c *Court) JoinsGuest(now clock.Time) (i Invitation, joins bool) {
 
 func isMadeUp(name link.Identity) bool { return name.Epoch.Number == 0 }
 
-// Stranded reports whether a gateway should become a guest. Nobody invites it.
+// Stranded reports whether neither the directory nor its jury will renew a process. A gateway then invites itself.
 // One that has just woken from a pause first has time to send a renewal.
 func (c *Court) Stranded(now clock.Time) bool {
 	lapsed := c.tenure != nil && c.lapseSeenAt >= c.tenure.Until() && now-c.lapseSeenAt > c.askEvery()
@@ -131,21 +132,22 @@ func (c *Court) juryIsOnlyLate(now clock.Time) bool {
 }
 
 // Invitations takes the lost holders in turn. A gateway that has the directory takes only the urgent ones,
-// since most of the others have left for good.
-func (c *Court) Invitations(vacancies, urgent func() []link.Peer, now clock.Time) (all []Invitation) {
-	if !c.links.Leased(now) || c.tenure == nil {
+// since most of the others have left for good. So does one that is stranded, which needs those to become a guest itself.
+func (c *Court) Invitations(vacancies, urgent func(clock.Time) []link.Peer, now clock.Time) (all []Invitation) {
+	leased := c.links.Leased(now)
+	if c.tenure == nil || !leased && !c.Stranded(now) {
 		return nil
 	}
-	hasDirectory := now < c.tenure.renewedUntil()
-	if hasDirectory {
+	guestsOnly := !leased || now < c.tenure.renewedUntil()
+	if guestsOnly {
 		vacancies = urgent
 	}
-	self, lost := link.Peer{Identity: c.links.Identity(), Instance: c.links.Instance(), Address: c.config.Address}, vacancies()
+	self, lost := link.Peer{Identity: c.links.Identity(), Instance: c.links.Instance(), Address: c.config.Address}, vacancies(now)
 	slices.SortFunc(lost, func(a, b link.Peer) int { return strings.Compare(a.Address, b.Address) })
 	first := max(0, slices.IndexFunc(lost, func(p link.Peer) bool { return p.Address > c.guests.lastInvited }))
 	for i := range min(len(lost), maxInvitations) {
 		next := lost[(first+i)%len(lost)]
-		all = append(all, Invitation{From: self, Lost: next, Incarnation: self.Epoch.Incarnation, Lease: c.tenure.length, GuestsOnly: hasDirectory})
+		all = append(all, Invitation{From: self, Lost: next, Incarnation: self.Epoch.Incarnation, Lease: c.tenure.length, GuestsOnly: guestsOnly})
 		c.guests.lastInvited = next.Address
 	}
 	return all

@@ -1,6 +1,10 @@
 package steer
 
-import "fernhollow.example/baton/internal/sys/clock"
+import (
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/sys/clock"
+)
 
 // MayStartAnew reports whether a gateway with no lease would gain by becoming a guest. A new instance takes its streams'
 // state over from stages that have leases. Stages that have none would lose it, and the directory may yet renew them.
@@ -12,4 +16,24 @@ func (s *Gateway) MayStartAnew(now clock.Time) bool {
 		return keepsUp
 	}
 	return keepsUp && s.Live() == 0 && !s.health.CutOff()
+}
+
+// neededToStartAnew returns the holders and vacancies of the stages at which nobody has a lease. Those that can become
+// guests with their state end the wait. It returns none while a stream's holder is silent: that one may be well beyond
+// a cut, and going on without it would run its steps again.
+func (s *Gateway) neededToStartAnew(now clock.Time) []link.Peer {
+	needed, leased := s.Vacancies(now), map[int]bool{}
+	for _, l := range s.view.listed {
+		session := l.Link.Session()
+		switch {
+		case session == nil || l.Verdict == health.Gone:
+		case l.Link.Running() > 0 && session.Silence(now) > health.CutOffTime:
+			return nil
+		case session.Proven(now):
+			leased[l.Stage] = true
+		case l.Verdict < health.Unreachable:
+			needed = append(needed, l.peer.Address)
+		}
+	}
+	return withoutStages(needed, leased)
 }

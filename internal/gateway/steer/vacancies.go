@@ -7,6 +7,7 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // This file remembers where stages were, since one that restarts with no directory can be found only there.
@@ -38,7 +39,7 @@ func (s *Gateway) RecallVacated(all []link.Peer) {
 }
 
 // Vacancies returns the holders that the gateway has lost and not seen replaced, one for each address, in no order.
-func (s *Gateway) Vacancies() []link.Peer {
+func (s *Gateway) Vacancies(clock.Time) []link.Peer {
 	byAddress := map[string]link.Peer{}
 	for _, lost := range s.Vacated() {
 		byAddress[lost.Address] = lost
@@ -54,7 +55,10 @@ func (s *Gateway) Vacancies() []link.Peer {
 }
 
 // UrgentVacancies returns those of the stages that have no holder left for a new request.
-func (s *Gateway) UrgentVacancies() []link.Peer {
+func (s *Gateway) UrgentVacancies(now clock.Time) []link.Peer {
+	if !s.links.Leased(now) {
+		return s.neededToStartAnew(now)
+	}
 	served := map[int]bool{}
 	for _, l := range s.view.listed {
 		if l.Verdict <= health.Suspect && !l.Leaving && !l.Foreign {
@@ -64,7 +68,11 @@ func (s *Gateway) UrgentVacancies() []link.Peer {
 	if len(served) == s.config.Spec.Stages {
 		return nil
 	}
-	return slices.DeleteFunc(s.Vacancies(), func(lost link.Peer) bool {
+	return withoutStages(s.Vacancies(now), served)
+}
+
+func withoutStages(holders []link.Peer, served map[int]bool) []link.Peer {
+	return slices.DeleteFunc(holders, func(lost link.Peer) bool {
 		_, _, stage, err := roster.ParseStageName(roster.PublicName(lost.Name))
 		return err != nil || served[stage]
 	})

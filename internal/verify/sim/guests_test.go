@@ -57,7 +57,7 @@ func TestProcessesRestartWithNoDirectory(t *testing.T) {
 				s.runFor(test.within)
 				for _, gateway := range s.liveGateways() {
 					err := gateway.owner.Admits(gateway.clock())
-					s.expect(err == nil && len(gateway.owner.Vacancies()) == 0, "measured: seed %d: %v lacks a stage: %v", seed, gateway, err)
+					s.expect(err == nil && len(gateway.owner.Vacancies(gateway.clock())) == 0, "measured: seed %d: %v lacks a stage: %v", seed, gateway, err)
 					s.expect(len(gateway.owner.Peers()) == s.stages, "measured: seed %d: %v still lists the dead", seed, gateway)
 				}
 				s.restarts = 0

@@ -226,7 +226,7 @@ func TestAFleetThatLosesItsJuriesTooPausesWithItsState(t *testing.T) {
 		}
 	}
 	f := s.finishSmoothly()
-	s.expect(c.longestWait > 7*time.Second && s.restarts == 0 && f.Generations == 1, "it waited %v, and %d processes started again", c.longestWait, s.restarts)
+	s.expect(c.longestWait < 3*time.Second && s.restarts == 1 && f.Generations == 1, "it waited %v, and %d processes started again", c.longestWait, s.restarts)
 }
 
 func TestAWholeClusterServesAgainAsSoonAsItsLeasesHaveEnded(t *testing.T) {

@@ -152,6 +152,12 @@ var juryMutants = []policyMutant{
 	{"finding another gateway's guest", "TestAGatewayFindsAGuestOnceTheDirectoryIsBack", []patch{
 		{"jury/guests.go", "vacancies = urgent", "return nil"},
 	}},
+	{"a gateway with no lease invites", "TestAGatewayThatWakesFindsTheGuestThatItMissed", []patch{
+		{"jury/guests.go", "!leased && !c.Stranded(now)", "!leased"},
+	}},
+	{"a stage that has lost its jury takes any invitation", "TestTheLastGatewayGoesOnWithItsStreamsAndNoDirectory", []patch{
+		{"jury/guests.go", "return c.KeepsInstance(now) && c.Stranded(now)", "return false"},
+	}},
 	{"but making none", "TestAGatewayThatHasTheDirectoryMakesNoGuest", []patch{
 		{"jury/guests.go", "if i.GuestsOnly {", "if false {"},
 	}},

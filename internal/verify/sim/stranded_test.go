@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func (s *script) expectAllToFinishWithin(limit time.Duration) {
+	s.t.Helper()
+	s.awaitClients()
+	measured(s.t, "a stream waited %v", longestWait(s.clients))
+	s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "measured: a stream has failed")
+	s.expect(longestWait(s.clients) < limit, "want under %v", limit)
+}
+
+func (p *process) admits() bool { return p.owner.Admits(p.clock()) == nil }
+
+func TestTheLastGatewayGoesOnWithItsStreamsAndNoDirectory(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		s := withJuries(t, seed, 3, replicas(1+int(seed)*2))
+		s.directory.outage()
+		s.runFor(3 * time.Second)
+		survivor := s.streaming(10).stream.gateway
+		for _, gateway := range s.liveGateways() {
+			if gateway != survivor {
+				gateway.die(seed%2 == 0)
+			}
+		}
+		s.expectAllToFinishWithin(5 * time.Second)
+		s.expect(s.restarts == 1, "measured: %d processes started anew", s.restarts)
+		s.expect(s.finish().RedoneSteps == 0, "measured: a step ran twice")
+	}
+}
+
+func TestAGatewayThatWakesFindsTheGuestThatItMissed(t *testing.T) {
+	t.Parallel()
+	s := withJuries(t, 1, 3, replicas(1))
+	s.directory.outage()
+	s.runFor(3 * time.Second)
+	c := s.streaming(10)
+	stage := s.at(c, 0)
+	s.freezeFor(c.stream.gateway, betweenTurns, 3*time.Second)
+	stage.die(false)
+	s.restart(stage)
+	s.expectAllToFinishWithin(5 * time.Second)
+}
+
+func TestASideWithEveryStageServesOnceItsStreamsHaveEnded(t *testing.T) {
+	t.Parallel()
+	s := withJuries(t, 1, 3)
+	gateway := s.crowd(18, 400)[0].stream.gateway
+	s.partFrom(slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool {
+		return p != gateway && (p.owner != nil || p.info.Replica != 0)
+	})...)
+	s.runFor(5 * time.Second)
+	s.expect(s.runUntil(35*time.Second, gateway.admits), "measured: it still refuses requests")
+}
+
+func TestStagesThatLoseTheirJuriesServeGatewaysThatHaveTheDirectory(t *testing.T) {
+	t.Parallel()
+	s := withJuries(t, 1, 3)
+	for _, p := range s.processes {
+		if p.owner == nil {
+			loseDirectory(s.world, p)
+		}
+	}
+	s.runFor(5 * time.Second)
+	survivor := s.streaming(10).stream.gateway
+	for _, gateway := range s.liveGateways() {
+		if gateway != survivor {
+			gateway.die(false)
+		}
+	}
+	s.expectAllToFinishWithin(5 * time.Second)
+	s.expect(s.finish().RedoneSteps == 0, "measured: a step ran twice")
+}
