@@ -73,7 +73,8 @@ func checkWeights(ctx context.Context, d directory.Directory, ours roster.Info) 
 	}
 	for _, holder := range holders {
 		theirs, _ := roster.Decode(holder.Record)
-		if theirs.Role != roster.Stage || theirs.Model != ours.Model || theirs.Protocol != ours.Protocol {
+		// One that is gone may only be cut off, but then gateways keep the builds apart.
+		if holder.Gone || theirs.Role != roster.Stage || theirs.Model != ours.Model || theirs.Protocol != ours.Protocol {
 			continue
 		}
 		if theirs.Program != ours.Program {
