@@ -21,8 +21,8 @@ func (s *Stage) acceptInvitation(config StageConfig, info roster.Info, argument 
 	last := p.Node.Name()
 	switch {
 	case last != "":
-	case config.Replace:
-		return nil, errors.New("a move needs the directory")
+	case config.Replace && roster.PublicName(invitation.Lost.Name) != roster.StageName(info.ModelName, info.Replica, info.Stage):
+		return nil, errors.New("a move needs the directory") // if the name was last at this address, the move is over
 	case config.Replica == AnyFree:
 		last, info.Replica = invitation.Lost.Name, 0
 	}

@@ -12,8 +12,10 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/internal/jury"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/transport/tcp"
 )
@@ -55,16 +57,17 @@ func (d *awayDirectory) List(ctx context.Context, prefix string) ([]directory.En
 }
 
 // startGuest starts a stage while its client is away, and invites it as a gateway would.
-func startGuest(t *testing.T, c *cluster, client *awayDirectory) (guest *baton.Stage) {
+func startGuest(t *testing.T, c *cluster, client *awayDirectory, replace bool) (guest *baton.Stage) {
 	t.Helper()
 	started := make(chan error, 1)
 	go func() {
 		var err error
-		guest, err = baton.StartStage(t.Context(), baton.StageConfig{Node: c.node, Model: c.model})
+		guest, err = baton.StartStage(t.Context(), baton.StageConfig{Node: c.node, Model: c.model, Replace: replace})
 		started <- err
 	}()
 	eventually(t, 15*time.Second, "the stage claims its name", func() bool { return client.claimant.Load() != nil })
-	invitation, err := json.Marshal(jury.Invitation{Incarnation: 1, Lease: directory.DefaultLease})
+	lost := link.Peer{Identity: link.Identity{Name: roster.StageName(c.model.Spec().Name, 0, 0)}}
+	invitation, err := json.Marshal(jury.Invitation{Lost: lost, Incarnation: 1, Lease: directory.DefaultLease})
 	must(t, err)
 	_, err = node.Ask(t.Context(), tcp.New(tcp.Config{Logger: c.node.Logger}), *client.claimant.Load(), node.TopicInvitation, string(invitation))
 	must(t, err)
@@ -73,12 +76,21 @@ func startGuest(t *testing.T, c *cluster, client *awayDirectory) (guest *baton.S
 	return guest
 }
 
+func TestAStageThatWasMovedRestartsInAnOutage(t *testing.T) {
+	t.Parallel()
+	cutOff, client := newCluster(t, 0).withAwayDirectory()
+	client.away.Store(true)
+	guest := startGuest(t, cutOff, client, true)
+	client.away.Store(false)
+	eventually(t, 15*time.Second, "it has its name", func() bool { return guest.Name() == roster.PublicName(guest.Name()) })
+}
+
 func TestAStageThatStartedAsAGuestLeavesWhenItIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0)
 	cutOff, client := c.withAwayDirectory()
 	client.away.Store(true)
-	guest := startGuest(t, cutOff, client)
+	guest := startGuest(t, cutOff, client, false)
 	c.startStage(baton.StageConfig{Replace: true})
 	client.away.Store(false)
 

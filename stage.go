@@ -165,12 +165,11 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 		p.Info.Replica = replica
 		return roster.StageName(spec.Name, replica, config.Stage)
 	}
+	claim := p.Claim
 	if config.Replace {
-		err = p.Replace(ctx, config.Replica, name)
-	} else {
-		err = p.Join(ctx, func(ctx context.Context) error { return p.Claim(ctx, config.Replica, name) })
+		claim = p.Replace
 	}
-	if err != nil {
+	if err := p.Join(ctx, func(ctx context.Context) error { return claim(ctx, config.Replica, name) }); err != nil {
 		s.Drain()    // under a temporary name it may have work already
 		_ = p.Wait() // err says more
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +21,7 @@ import (
 	"fernhollow.example/baton/directory/internal/conformance"
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/transport/tcp"
 )
@@ -322,4 +324,37 @@ func TestAJuryThatAClaimNamesReservesTheName(t *testing.T) {
 		_, reserved := errors.AsType[*directory.ReservedError](err)
 		return reserved
 	})
+}
+
+func TestAGuestWhoseNameIsTakenJoinsTheDirectory(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	spare := b.node(etcd.Config{}, "a", nil)
+	guest := b.namelessNode(b.open(etcd.Config{}))
+	_, err := guest.Visit("a", nil, jury.Invitation{Incarnation: 1, Lease: lease})
+	b.must(err)
+	go func() { _ = guest.Claim(t.Context(), "a") }() // it waits until the test ends
+	conformance.Eventually(t, "it is of the same incarnation", func() bool { return guest.Incarnation() == spare.Incarnation() })
+}
+
+func TestATakeOverFindsTheGuestOfAReservedName(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	first := b.juror(etcd.Config{}, "a", "")
+	b.awaitJuries(1)
+	first.kill()
+	guest := b.node(etcd.Config{}, "a", nil)
+	ctx, cancel := context.WithTimeout(t.Context(), conformance.Patience)
+	defer cancel()
+	err := b.namelessNode(b.open(etcd.Config{})).TakeOver(ctx, "a", "a/next", func(holder directory.Record) error { return errors.New(holder.Name) })
+	if fmt.Sprint(err) != guest.Name() {
+		t.Errorf("it found %v", err)
+	}
+}
+
+func TestAJurorServesThoughItsFolderIsOfNoUse(t *testing.T) {
+	t.Parallel()
+	if name := newBed(t, 1).juror(etcd.Config{}, "a", os.DevNull).Name(); name != "a" {
+		t.Errorf("it is %s", name)
+	}
 }

@@ -13,6 +13,17 @@ import (
 	"fernhollow.example/baton/transport/tcp"
 )
 
+func (b bed) namelessNode(dir *etcd.Directory) *node.Node {
+	b.Helper()
+	stage, err := node.New(node.Config{
+		Directory: dir, Transport: tcp.New(tcp.Config{}), Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
+		Load: func() int { return 0 }, MayStartAnew: func(clock.Time) bool { return true },
+	}, &idle{})
+	b.must(err)
+	b.Cleanup(func() { stage.Stop(node.ErrLeft) })
+	return stage
+}
+
 func TestAStageIsAGuestOnlyOfItsOwnCluster(t *testing.T) {
 	t.Parallel()
 	b := newBed(t, 1)
@@ -33,15 +44,9 @@ func TestAStageIsAGuestOnlyOfItsOwnCluster(t *testing.T) {
 		"another prefix":                 {b.open(etcd.Config{Prefix: "other"}), false},
 		"a prefix that ends alike":       {b.open(etcd.Config{Prefix: "other,baton"}), false},
 	} {
-		stage, err := node.New(node.Config{
-			Directory: c.dir, Transport: tcp.New(tcp.Config{}), Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
-			MayStartAnew: func(clock.Time) bool { return true },
-		}, &idle{})
-		b.must(err)
-		if _, err := stage.Visit("a", nil, invitation); (err == nil) != c.accepts {
+		if _, err := b.namelessNode(c.dir).Visit("a", nil, invitation); (err == nil) != c.accepts {
 			t.Errorf("with %s, the invitation got %v", name, err)
 		}
-		stage.Stop(node.ErrLeft)
 	}
 }
 

@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/directory"
@@ -49,6 +51,30 @@ func (n *Node) stayAsGuest(name, guest string) {
 	n.config.Logger.Warn("serving as a guest, since the name may have a holder that is only cut off; "+
 		"if it has none, `baton free-names` ends the wait", "name", name)
 	go n.awaitName(name, guest)
+}
+
+// listGuest has a guest whose name is held trade its made-up one for one of the directory's. Gateways would
+// otherwise wait for it after a wipe, which it would never hear of.
+func (n *Node) listGuest(ctx context.Context, name string) {
+	if !n.Visits() {
+		return
+	}
+	if holder, err := n.config.Directory.Lookup(ctx, name); err == nil {
+		_ = n.tryClaim(ctx, jury.GuestName(name, holder.Epoch.Incarnation, rand.Uint64()), noName) // the caller tries again
+	}
+}
+
+// holderOrGuest is Lookup, but finds the guest that serves for a name that is reserved.
+func (n *Node) holderOrGuest(ctx context.Context, name string) (directory.Record, error) {
+	holder, err := n.config.Directory.Lookup(ctx, name)
+	if !errors.Is(err, directory.ErrNotFound) {
+		return holder, err
+	}
+	longer, listErr := n.config.Directory.List(ctx, name+"/")
+	if i := slices.IndexFunc(longer, func(e directory.Entry) bool { return jury.RealName(e.Name) == name }); i >= 0 {
+		return longer[i].Record, nil
+	}
+	return holder, errors.Join(err, listErr)
 }
 
 // guestName returns the name that a claim's error offers, or "".

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"fernhollow.example/baton/directory"
@@ -23,14 +22,14 @@ type JurorConfig struct {
 	Folder string
 }
 
-func (n *Node) openCourt() error {
+func (n *Node) openCourt() {
 	config := jury.Config{Apply: func(changes []directory.Change, now clock.Time) { n.apply(changes, now) }}
 	juror := n.config.Juror
 	clerk, hasJuries := n.config.Directory.(directory.Clerk)
 	if juror == nil || !hasJuries {
 		config.Report = func(directory.Report) {}
 		n.court = jury.New(config)
-		return nil
+		return
 	}
 	config.Juror, config.Address = directory.Juror{ID: n.random.Uint64() | 1, Host: juror.Host, Zone: juror.Zone}, n.address
 	config.Acknowledge = func(all []directory.Acknowledgement) {
@@ -40,16 +39,6 @@ func (n *Node) openCourt() error {
 		go n.tellDirectory(func() error { return clerk.Report(n.ctx, report) })
 	}
 	n.court = jury.New(config)
-	if juror.Folder == "" {
-		return nil
-	}
-	lock, err := lifelock.Take(juror.Folder, juror.Host, config.Juror.ID)
-	if err != nil {
-		return fmt.Errorf("lock a file in the gateway's folder: %w", err)
-	}
-	n.court.NoteExits(lock.Exited(), clerk.LeaseLength(), clock.Now())
-	go n.followExits(lock, clerk.LeaseLength())
-	return nil
 }
 
 func (n *Node) tellDirectory(call func() error) {
@@ -59,11 +48,22 @@ func (n *Node) tellDirectory(call func() error) {
 }
 
 // followExits keeps the lock until the node has stopped, after which it vouches for nothing.
-func (n *Node) followExits(lock *lifelock.Lock, lease time.Duration) {
+// Nothing waits for it, since the disk may hang. With no lock, nobody can prove this juror's exit, which is safe.
+func (n *Node) followExits() {
+	juror, id := n.config.Juror, n.court.Juror().ID
+	if id == 0 || juror.Folder == "" {
+		return
+	}
+	lock, err := lifelock.Take(juror.Folder, juror.Host, id)
+	if err != nil {
+		n.config.Logger.Warn("cannot lock a file in the gateway's folder, so names may stay reserved after a restart", "error", err)
+		return
+	}
 	defer lock.Close()
-	for n.sleep(n.ctx, exitsEvery) {
+	lease := n.config.Directory.(directory.Clerk).LeaseLength()
+	for first := true; first || n.sleep(n.ctx, exitsEvery); first = false {
 		waits := false
-		if n.Inspect(func(clock.Time) { waits = n.court.Waits() }); waits {
+		if n.Inspect(func(clock.Time) { waits = n.court.Waits() }); first || waits {
 			exited := lock.Exited()
 			n.Do(func(now clock.Time) { n.court.NoteExits(exited, lease, now) })
 		}

@@ -121,6 +121,7 @@ func (n *Node) claimWhenFree(ctx context.Context, name string, held func() error
 		if tries == int(8*directory.DefaultLease/claimEvery) { // longer than a usual drain
 			n.config.Logger.Warn("waiting for a name that another process holds", "name", name)
 		}
+		n.listGuest(ctx, name)
 		if err := held(); err != nil {
 			return err
 		}
@@ -141,7 +142,7 @@ func (n *Node) TakeOver(ctx context.Context, name, temporary string, approve fun
 	return n.claimWhenFree(ctx, name, func() error {
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
 		defer cancel()
-		holder, err := n.config.Directory.Lookup(ctx, name)
+		holder, err := n.holderOrGuest(ctx, name)
 		// The holder is this node if a try of a refused claim got through late. That lease runs out.
 		if err != nil || holder.Instance == draining || holder.Instance == n.instance() {
 			return nil

@@ -141,11 +141,7 @@ func New(config Config, machine Machine) (*Node, error) {
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.farewell.ready = make(chan struct{})
-	if err := n.openCourt(); err != nil {
-		alarm.Close()
-		_ = listener.Close()
-		return nil, err
-	}
+	n.openCourt()
 	n.startInstance()
 	return n, nil
 }
@@ -154,6 +150,7 @@ func New(config Config, machine Machine) (*Node, error) {
 func (n *Node) Start() {
 	go n.accept()
 	go n.keepTime()
+	go n.followExits()
 }
 
 func (n *Node) startInstance() {
