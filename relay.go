@@ -12,7 +12,8 @@ import (
 )
 
 // This file carries a resume to another gateway. It has an API key and a prompt, so it must travel as privately as
-// the links do. If the other gateway's URL is less private, it goes through a tunnel to that gateway's node.
+// the links do. If the other gateway's URL is less private, or holds only on its own machine, it goes through a
+// tunnel to that gateway's node.
 
 const (
 	// tunnelScheme takes the place of http in such a URL, so that no ordinary client can send to it.
@@ -61,7 +62,7 @@ func (g *Gateway) wayTo(other foreigner) (OtherGateway, bool) {
 	if other.url == "" || err != nil {
 		return way, false
 	}
-	if g.isPrivate(other.url) {
+	if g.isDirect(other.url, other) {
 		return way, true
 	}
 	to.Scheme = tunnelScheme
@@ -69,14 +70,14 @@ func (g *Gateway) wayTo(other foreigner) (OtherGateway, bool) {
 	return way, other.protocol >= tunnelProtocol
 }
 
-// isPrivate reports whether a request would be as private on its way to a URL as on the links.
-func (g *Gateway) isPrivate(address string) bool {
+// isDirect reports whether a URL of this gateway or another leads from one to the other, as privately as the links.
+func (g *Gateway) isDirect(address string, other foreigner) bool {
+	to, err := url.Parse(address)
+	if err != nil || g.process.Node.Misleads(to.Hostname(), other.address) {
+		return false
+	}
 	if links, ok := g.process.Config.Transport.(transport.Cleartext); ok && links.Cleartext() {
 		return true
-	}
-	to, err := url.Parse(address)
-	if err != nil {
-		return false
 	}
 	return to.Scheme != "http" || to.Hostname() == "localhost" || net.ParseIP(to.Hostname()).IsLoopback()
 }

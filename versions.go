@@ -105,7 +105,7 @@ func (o *otherVersions) holdsResults(brought cursor.Receipt) bool {
 // mayStrandResumes reports whether a load balancer may give a resume to a gateway that can neither take it nor pass it on.
 func (g *Gateway) mayStrandResumes() bool {
 	for _, other := range g.others.gateways {
-		reachable := g.process.Node.AcceptsTunnels() || g.isPrivate(g.config.URL)
+		reachable := g.process.Node.AcceptsTunnels() || g.isDirect(g.config.URL, other)
 		if !other.draining && (other.protocol < tunnelProtocol || !reachable) {
 			return true
 		}

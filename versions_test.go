@@ -218,3 +218,27 @@ func TestAClusterWithTLSPassesOnTheResumesOfAPlainGateway(t *testing.T) {
 		t.Errorf("%d of %d bytes came back, with %v", len(got), len(sent), err)
 	}
 }
+
+func TestAnotherMachinesLoopbackIsReachedThroughATunnel(t *testing.T) {
+	t.Parallel()
+	for _, tls := range []bool{false, true} {
+		c := newKeyedCluster(t, tls)
+		for stage := range c.model.Spec().Stages {
+			c.startStage(baton.StageConfig{Stage: stage})
+		}
+		issuer := c.startGateway(baton.GatewayConfig{URL: "http://127.0.0.1:1"})
+		resume := c.interrupted(issuer, baton.Request{Prompt: prompt(1, 5), MaxTokens: 100_000, Resumable: true})
+		for i, url := range []string{"http://127.0.0.1:2", "https://localhost:3", "http://[::]:4"} {
+			info := roster.Info{Role: roster.Gateway, Model: issuer.ModelVersion(), ModelName: issuer.Spec().Name, Protocol: wire.Protocol, URL: url}
+			// With no port, the address is never dialed.
+			record := directory.Record{Name: roster.GatewayPrefix + strconv.Itoa(100+i), Address: "192.0.2.1:none", Instance: 1, Meta: info.Encode()}
+			_, err := c.node.Directory.Claim(t.Context(), record)
+			must(t, err)
+		}
+		c.declareMoreFields()
+		got := slices.Sorted(slices.Values(urlsFor(c.startGateway(baton.GatewayConfig{}), resume.Cursor)))
+		if !slices.Equal(got, []string{"baton://127.0.0.1:2", "baton://[::]:4", "baton://localhost:3", "http://127.0.0.1:1"}) {
+			t.Errorf("with TLS %t, it goes to %q", tls, got)
+		}
+	}
+}

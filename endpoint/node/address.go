@@ -59,6 +59,14 @@ func isLoopback(address string) bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
+// Misleads reports whether a host may mean one machine here, and another at the node with some address.
+func (n *Node) Misleads(host, peerAddress string) bool {
+	own, _, _ := net.SplitHostPort(n.address)
+	peer, _, err := net.SplitHostPort(peerAddress)
+	apart := err == nil && peer != own && !isLoopback(peerAddress)
+	return apart && (isLoopback(net.JoinHostPort(host, "0")) || !isDialable(host))
+}
+
 // DialError returns why the latest dial of an address failed, or nil if it did not. It must be
 // called under the node's lock, as a machine's methods are.
 func (n *Node) DialError(address string) error { return n.dialErrors[address] }

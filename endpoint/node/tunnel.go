@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync"
 
 	"fernhollow.example/baton/transport"
 )
@@ -56,8 +57,21 @@ func (n *Node) serveTunnel(wire transport.Conn, detach func()) error {
 	return nil
 }
 
+// sharedWire lets two goroutines send, which a transport's connection need not allow.
+type sharedWire struct {
+	transport.Conn
+	sending sync.Mutex
+}
+
+func (w *sharedWire) Send(frames ...[]byte) error {
+	w.sending.Lock()
+	defer w.sending.Unlock()
+	return w.Conn.Send(frames...)
+}
+
 // splice copies both ways until either end closes, and then closes both.
 func splice(wire transport.Conn, conn net.Conn) {
+	wire = &sharedWire{Conn: wire}
 	arrived, written := make(chan []byte, 1), make(chan struct{}, 1)
 	go receiveFrames(wire, arrived, written)
 	go sendBytes(wire, conn, written)
