@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -207,7 +208,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	g.fingerprint, g.hooks.gateway = roster.Fingerprint(g.spec), g
 	g.cursors = cursor.Issuer{
 		Model: cursor.ModelOf(g.spec), Stages: g.spec.Stages, NamesBuild: g.spec.Settings == "",
-		Secret: config.CursorSecret, AcceptedSecret: config.AcceptedCursorSecret, SignedOnly: config.SignedResumesOnly,
+		Secret: slices.Clone(config.CursorSecret), AcceptedSecret: slices.Clone(config.AcceptedCursorSecret), SignedOnly: config.SignedResumesOnly,
 		Cluster: func() uint64 { return p.Node.Incarnation() },
 	}
 	g.owner = steer.New(steer.Config{
@@ -344,7 +345,7 @@ func (m gatewayMachine) Deadline() clock.Time {
 func (g *Gateway) Name() string { return g.process.Node.Name() }
 
 // Spec returns the spec of the model that the gateway serves.
-func (g *Gateway) Spec() model.Spec { return g.spec }
+func (g *Gateway) Spec() model.Spec { return g.spec.Clone() }
 
 // ModelVersion returns a digest of the model's spec, which includes its settings. Processes share
 // a route, and streams resume, only within one version.

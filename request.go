@@ -116,7 +116,7 @@ func invalid(format string, args ...any) error {
 
 // Generate accepts a request or refuses it, at once unless a stage is just joining or room
 // is just being measured. It then takes up to 0.8 s.
-// An accepted one completes or fails; ending ctx cancels it.
+// An accepted one completes or fails; ending ctx cancels it. The request's slices are not kept.
 func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error) {
 	if err := request.validate(&g.spec); err != nil {
 		return nil, err
@@ -133,7 +133,7 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 	}
 	order := owner.Request{
 		NoteBytes: noteBytes(request.Sampling),
-		Prompt:    request.Prompt, Seen: request.Seen, MaxTokens: request.MaxTokens, Sampling: request.Sampling,
+		Prompt:    slices.Clone(request.Prompt), Seen: slices.Clone(request.Seen), MaxTokens: request.MaxTokens, Sampling: request.Sampling,
 		IgnoreEndOfText: request.IgnoreEndOfText, Tag: place.CompletionTag(), Resumable: request.Resumable, Earlier: brought.Where,
 		Client: request.tenant(), Weight: cmp.Or(request.Weight, 1), Contested: request.Contested, Tier: wire.Tier(s.tier),
 	}

@@ -35,7 +35,13 @@ type savedView struct {
 
 // View returns the processes that the gateway knows of, in no order. It outlasts the directory, and has the guests
 // that no directory lists. The caller must not change their Meta.
-func (g *Gateway) View() []directory.Record { return g.process.Node.Watched() }
+func (g *Gateway) View() []directory.Record {
+	records := g.process.Node.Watched()
+	for i := range records {
+		records[i].Meta = slices.Clone(records[i].Meta)
+	}
+	return records
+}
 
 // viewFile returns "" if there is none. Gateways of several clusters may share a folder.
 func (g *Gateway) viewFile() string {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"slices"
 
 	"fernhollow.example/baton/internal/http/resume"
 	"fernhollow.example/baton/model"
@@ -105,7 +106,7 @@ func (s *Stream) piece() choice {
 }
 
 // Seen returns every token so far. The slice is read-only.
-func (s *Stream) Seen() []model.Token { return s.events.Seen() }
+func (s *Stream) Seen() []model.Token { return slices.Clip(s.events.Seen()) }
 
 // Err returns nil after a completion. Otherwise it is a [*Failure], [ErrLost], [ErrMalformed],
 // the error of the context, or [context.Canceled] after an early Close.

@@ -12,6 +12,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"path"
@@ -75,6 +76,7 @@ type Server struct {
 
 // NewServer returns a server that is not yet listening.
 func NewServer(config Config) (*Server, error) {
+	config.Shares = maps.Clone(config.Shares)
 	logger := cmp.Or(config.Logger, slog.Default())
 	gateways, err := resume.NewPool(resume.Config{
 		URLs: config.URLs, ShareConnections: true, Patience: config.Patience, Shares: config.Shares, Logger: logger,

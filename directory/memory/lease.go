@@ -44,7 +44,7 @@ func (l *lease) held() bool { return l.dir.holders[l.entry.Name] == l }
 func (l *lease) Record() directory.Record {
 	l.dir.mu.Lock()
 	defer l.dir.mu.Unlock()
-	return l.entry.Record
+	return copyOf(l.entry.Record)
 }
 
 func (l *lease) SetMeta(_ context.Context, meta []byte) error {

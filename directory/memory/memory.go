@@ -72,7 +72,7 @@ func (d *Directory) Lookup(_ context.Context, name string) (directory.Record, er
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if held := d.holders[name]; held != nil {
-		return held.entry.Record, nil
+		return copyOf(held.entry.Record), nil
 	}
 	return directory.Record{}, directory.ErrNotFound
 }
@@ -116,12 +116,17 @@ func (d *Directory) Watch(ctx context.Context, prefix string, apply func([]direc
 	}
 }
 
+func copyOf(record directory.Record) directory.Record {
+	record.Meta = bytes.Clone(record.Meta)
+	return record
+}
+
 // list needs d.mu.
 func (d *Directory) list(prefix string) []directory.Entry {
 	var entries []directory.Entry
 	for name, held := range d.holders {
 		if strings.HasPrefix(name, prefix) {
-			entries = append(entries, held.entry)
+			entries = append(entries, directory.Entry{Record: copyOf(held.entry.Record), Load: held.entry.Load})
 		}
 	}
 	slices.SortFunc(entries, func(a, b directory.Entry) int { return strings.Compare(a.Name, b.Name) })
@@ -132,6 +137,7 @@ func (d *Directory) list(prefix string) []directory.Entry {
 func (d *Directory) publish(change directory.Change) {
 	for w := range d.watchers {
 		if strings.HasPrefix(change.Name, w.prefix) {
+			change.Record = copyOf(change.Record)
 			w.queue = append(w.queue, change)
 			select {
 			case w.news <- struct{}{}:

@@ -57,7 +57,7 @@ func (p *Process) Prepare(config Config, m model.Model, info roster.Info) (spec 
 	if m == nil {
 		return spec, errors.New("no model is configured")
 	}
-	spec = m.Spec()
+	spec = m.Spec().Clone()
 	if err := spec.Validate(); err != nil {
 		return spec, fmt.Errorf("model: %w", err)
 	}

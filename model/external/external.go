@@ -151,7 +151,7 @@ func appendJSON(value any) func(dst []byte) []byte {
 }
 
 // Spec implements [model.Model].
-func (m *Model) Spec() model.Spec { return m.spec }
+func (m *Model) Spec() model.Spec { return m.spec.Clone() }
 
 // Load implements [model.Model]. Weights are large, so each stage is loaded only once.
 func (m *Model) Load(stage int) (model.Engine, error) {

@@ -107,7 +107,7 @@ func checkSize(name string, size int) error {
 }
 
 // Spec implements [model.Model].
-func (m *Model) Spec() model.Spec { return m.spec }
+func (m *Model) Spec() model.Spec { return m.spec.Clone() }
 
 // Load implements [model.Model].
 func (m *Model) Load(stage int) (model.Engine, error) {
