@@ -41,9 +41,12 @@ class Folder:
             ends = GenerationConfig.from_pretrained(self.path, local_files_only=True).eos_token_id or ends
         return {ends} if isinstance(ends, int) else set(ends or ())
 
+    def descriptions(self) -> tuple[str, ...]:
+        return DESCRIPTIONS
+
     def digest(self) -> str:
         """Identify the configuration, the tokenizer, the template, and the weights or their revision."""
-        files = sorted(file for pattern in DESCRIPTIONS for file in self.path.glob(pattern))
+        files = sorted(file for pattern in self.descriptions() for file in self.path.glob(pattern))
         if self.revision is None:
             files += map(present, self.weights.files)
         with ThreadPoolExecutor(8) as pool:

@@ -1,5 +1,6 @@
 """A model that is named as on the Hugging Face Hub."""
 
+import sys
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import cached_property
@@ -7,11 +8,25 @@ from pathlib import Path
 
 import httpx
 import huggingface_hub as hub
-from huggingface_hub.errors import HFValidationError
+from huggingface_hub.errors import CachedRepoTreeNotFoundError, HFValidationError
 
-from .folder import DESCRIPTIONS, Folder, Weights
+from .folder import Folder, Weights
 
 TIMEOUT = 10  # seconds for the Hub's first answer
+
+# The files beside the weights that are read. The sources of a tokenizer are read only if it has no JSON.
+READ = (
+    "config.json",
+    "generation_config.json",
+    "tokenizer.json",
+    "tokenizer.*.json",
+    "tokenizer_config.json",
+    "special_tokens_map.json",
+    "added_tokens.json",
+    "chat_template.jinja",
+    "additional_chat_templates/*.jinja",
+)
+TOKENIZER_SOURCES = ("vocab.json", "merges.txt", "tokenizer.model", "tekken.json")
 
 
 def open_model(source: str | Path, revision: str | None) -> Folder:
@@ -28,8 +43,13 @@ class Snapshot(Folder):
 
     def __init__(self, name: str, revision: str | None) -> None:
         self.commit = commit_of(name, revision)
-        super().__init__(download(name, self.commit, DESCRIPTIONS), self.commit)
+        wanted = (*READ, *TOKENIZER_SOURCES, "adapter_config.json", "*.safetensors.index.json")
+        super().__init__(download(name, self.commit, wanted), self.commit)
         self.name = name
+
+    def descriptions(self) -> tuple[str, ...]:
+        """Caches of one commit differ in their other files, by who filled them."""
+        return READ if (self.path / "tokenizer.json").is_file() else READ + TOKENIZER_SOURCES
 
     @cached_property
     def weights(self) -> Weights:
@@ -52,11 +72,25 @@ def commit_of(name: str, revision: str | None) -> str:
 
 def download(name: str, commit: str, patterns: Sequence[str]) -> Path:
     with explained(name):
+        local = hub.is_offline_mode() or not can_list(name, commit)
         return Path(
             hub.snapshot_download(
-                name, revision=commit, allow_patterns=list(patterns), local_files_only=hub.is_offline_mode()
+                name, revision=commit, allow_patterns=list(patterns), local_files_only=local
             )
         )
+
+
+def can_list(name: str, commit: str) -> bool:
+    """A download first needs the commit's list of files, and waits for the Hub with no limit."""
+    try:
+        hub.get_cached_repo_tree(name, revision=commit)
+    except CachedRepoTreeNotFoundError:
+        try:
+            hub.model_info(name, revision=commit, timeout=TIMEOUT)
+        except httpx.HTTPError as error:
+            print(f"Using only the cached files of {name}, since the Hub failed: {error}", file=sys.stderr)
+            return False
+    return True
 
 
 @contextmanager

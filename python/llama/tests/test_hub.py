@@ -96,6 +96,20 @@ def test_only_the_first_start_needs_the_network(hub: Hub) -> None:
     assert start_stage() == first
 
 
+@pytest.mark.parametrize("offline", [True, False])
+def test_a_cache_that_lacks_unread_files_serves_the_same_version(
+    hub: Hub, monkeypatch: pytest.MonkeyPatch, offline: bool
+) -> None:
+    for file in hub.commits[NEW].iterdir():  # one by one, as transformers does
+        huggingface_hub.hf_hub_download(NAME, file.name, revision=NEW)
+    (hub.commits[NEW] / "train_results.json").write_text("{}")
+    with monkeypatch.context() as patch:
+        patch.setattr(constants, "HF_HUB_OFFLINE", offline)
+        patch.setattr(hub, "reachable", False)
+        cached = start_stage(NEW)
+    assert start_stage(NEW) == cached
+
+
 @pytest.mark.usefixtures("hub")
 @pytest.mark.parametrize("name", ["ferns/other", "/no/such/folder"])
 def test_a_wrong_name_is_refused(name: str) -> None:
