@@ -78,12 +78,21 @@ class Chat:
         prompt, call = self.apply_template(shown, fields), self.forced_call(fields)
         check_prompt(prompt, shown, fields)
         self.check_roles(prompt, shown, fields)
+        self.check_markers(prompt, shown, fields)
         no_thought = "reasoning_effort" in fields
         if no_thought and "enable_thinking" not in self.variables and not ends_with(prompt, THINK, END_THINK):
             prompt += THINK.decode() + "\n\n"
         if (call or no_thought) and ends_with(prompt, THINK):
             prompt += END_THINK.decode() + "\n\n"
         return self.shield.encode(prompt + call)
+
+    def check_markers(self, prompt: str, messages: Sequence[dict[str, Any]], fields: Fields) -> None:
+        """Refuse text that becomes a marker only when the template joins it, or deletes some of it."""
+        blunt = self.shield.blunt(messages), self.shield.blunt(fields)
+        if blunt == (messages, fields):
+            return
+        if self.shield.count(prompt) > self.shield.count(self.apply_template(*blunt)):
+            raise ValueError("the chat template makes one of its own markers out of a message's text")
 
     def check_roles(self, prompt: str, messages: Sequence[dict[str, Any]], fields: Fields) -> None:
         """Refuse a role that the template passes over. It may escape text, so only a change shows that."""

@@ -1,7 +1,8 @@
 """A chat's messages, as templates expect them."""
 
 import json
-from collections.abc import Iterator, Sequence
+from collections import defaultdict, deque
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import groupby
 from typing import Any
 
@@ -15,35 +16,43 @@ def for_template(messages: Sequence[Message]) -> list[Message]:
 def results_in_order(messages: Sequence[Message]) -> Iterator[Message]:
     """Most templates print no ids, so only a result's place says which call it answers."""
     unanswered: list[str] = []
+    known: set[str] = set()
     for are_results, group in groupby(messages, lambda message: message["role"] == "tool"):
         run = list(group)
         if are_results:
-            run, unanswered = matched(run, unanswered)
+            run, unanswered = matched(run, unanswered, known)
         else:
             unanswered = latest_calls(run) or unanswered
+            known.update(filter(None, calls_in(run)))
         yield from run
 
 
 def latest_calls(messages: list[Message]) -> list[str]:
     """Return the calls of the assistant's last turn that has any, which may be several messages."""
     turns = groupby(messages, lambda message: message["role"])
-    calls = [
-        [call.get("id", "") for each in turn for call in each.get("tool_calls", ())] for _, turn in turns
-    ]
-    return list(dict.fromkeys(next(filter(None, reversed(calls)), [])))
+    return next(filter(None, reversed([calls_in(turn) for _, turn in turns])), [])
 
 
-def matched(results: list[Message], calls: list[str]) -> tuple[list[Message], list[str]]:
-    """Return results in the order of their calls, and the calls that are left."""
-    answered = {call_of(result) for result in results}
-    if answered.isdisjoint(calls):
+def calls_in(messages: Iterable[Message]) -> list[str]:
+    return [call.get("id", "") for message in messages for call in message.get("tool_calls", ())]
+
+
+def matched(results: list[Message], calls: list[str], known: set[str]) -> tuple[list[Message], list[str]]:
+    """Return results in the order of the open calls, and the calls that are left."""
+    waiting: dict[str, deque[Message]] = defaultdict(deque)
+    for result in results:
+        waiting[call_of(result)].append(result)
+    if not calls or (known.isdisjoint(waiting) and waiting.keys().isdisjoint(calls)):
         return results, calls  # the client keeps no ids, so the order is all that there is
-    places = {call: place for place, call in enumerate(calls[: len(answered)])}
-    if skipped := places.keys() - answered:
-        raise ValueError(f"the call {min(skipped)!r} has no result, so another's would pass for it")
-    if unknown := answered - places.keys():
+    answered, ordered = calls[: len(results)], []
+    for call in answered:
+        if not waiting[call]:
+            raise ValueError(f"the call {call!r} has no result, so another's would pass for it")
+        ordered.append(waiting[call].popleft())
+    ordered += waiting.pop(answered[-1])  # more for the last call take no other's place
+    if unknown := [call for call, left in waiting.items() if left]:
         raise ValueError(f"a result has the tool_call_id {min(unknown)!r}, which no open call has")
-    return sorted(results, key=lambda result: places[call_of(result)]), calls[len(answered) :]
+    return ordered, calls[len(answered) :]
 
 
 def call_of(result: Message) -> str:

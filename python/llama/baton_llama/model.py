@@ -20,7 +20,7 @@ from .reply import ReplyParser
 from .stage import Stage
 from .vocabulary import check_spelling, load_tokenizer, token_texts
 
-RULES = 3
+RULES = 4
 """Raise it when the same files give other answers, or a reply is parsed differently."""
 
 

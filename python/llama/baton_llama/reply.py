@@ -194,8 +194,21 @@ class ReplyParser(Parser):
         return self.take(DeltaKind.ARGUMENTS, count or len(self.pending))
 
     def closing_brace(self) -> Iterator[Delta]:
-        if not self.may_become(b"}"):
+        if self.pending.lstrip().startswith(b","):
+            self.state = self.last_members
+        elif not self.may_become(b"}"):
             self.skip(b"}")
+            self.state = self.closing_tag
+        yield from ()
+
+    def last_members(self) -> Iterator[Delta]:
+        """Drop what a call has after its arguments, such as an id."""
+        held, tag, _ = self.pending[:MAX_HEAD_BYTES].partition(END_CALL)
+        if count := Braces().end_in(b"{" + held):
+            self.pending, self.state = self.pending[count - 1 :], self.closing_tag
+        elif tag or self.ended:
+            self.pending, self.state = self.pending[len(held) :], self.closing_tag
+        elif len(held) == MAX_HEAD_BYTES:
             self.state = self.closing_tag
         yield from ()
 

@@ -3,8 +3,8 @@
 import json
 import re
 import secrets
-from collections.abc import Collection
-from functools import cached_property
+from collections.abc import Callable, Collection
+from functools import cached_property, partial
 from itertools import groupby
 from typing import Any
 
@@ -26,6 +26,21 @@ def any_of(texts: Collection[str]) -> str:
     )
 
 
+def with_texts(value: Any, change: Callable[[str], str], depth: int = 0) -> Any:  # noqa: ANN401 - any JSON
+    if depth > MAX_DEPTH:
+        raise ValueError(f"a value is nested more than {MAX_DEPTH} deep")
+    match value:
+        case str():
+            return change(value.encode("utf-16-le", "surrogatepass").decode("utf-16-le", "replace"))
+        case list():
+            return [with_texts(item, change, depth + 1) for item in value]
+        case dict():
+            return {
+                with_texts(name, change): with_texts(item, change, depth + 1) for name, item in value.items()
+            }
+    return value
+
+
 class Shield:
     """Puts a wedge into each marker that a client wrote, which the tokenizer takes out after it has
     looked for markers. So the template's own still count, and the client's are spelt as text.
@@ -41,20 +56,20 @@ class Shield:
             if token.special or (token.content in template and re.fullmatch(r"[<\[].+[>\]]", token.content))
         } - {marker.decode() for marker in MARKERS}
         self.starts = re.compile(f"(?={any_of(self.markers)})(.)" if self.markers else "(?!)(.)", re.S)
+        signs = {marker[0] for marker in self.markers if not marker[0].isalnum()}
+        replies = any_of([marker.decode() for marker in MARKERS])
+        self.openers = re.compile(f"(?!{replies}){any_of(signs)}" if signs else "(?!)")
 
-    def cover(self, value: Any, depth: int = 0) -> Any:  # noqa: ANN401 - any JSON
+    def cover(self, value: Any) -> Any:  # noqa: ANN401 - any JSON
         """Return a client's JSON as it may be given to the template."""
-        if depth > MAX_DEPTH:
-            raise ValueError(f"a value is nested more than {MAX_DEPTH} deep")
-        match value:
-            case str():
-                whole = value.encode("utf-16-le", "surrogatepass").decode("utf-16-le", "replace")
-                return self.starts.sub(rf"\g<0>{self.wedge}", whole)
-            case list():
-                return [self.cover(item, depth + 1) for item in value]
-            case dict():
-                return {self.cover(name): self.cover(item, depth + 1) for name, item in value.items()}
-        return value
+        return with_texts(value, partial(self.starts.sub, rf"\g<0>{self.wedge}"))
+
+    def blunt(self, value: Any) -> Any:  # noqa: ANN401 - any JSON
+        """Return a client's JSON with nothing that could begin a marker, however a template edits it."""
+        return with_texts(value, partial(self.openers.sub, "?"))
+
+    def count(self, prompt: str) -> int:
+        return len(self.starts.findall(prompt))
 
     def encode(self, prompt: str) -> list[int]:
         if self.wedge in prompt:

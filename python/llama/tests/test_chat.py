@@ -23,6 +23,7 @@ OFFER = {"tools": TOOLS}
 CALLED = [("CALL", "weather"), ("ARGUMENTS", ARGUMENTS)]
 END = ("END", "")
 UNKNOWN = CALL.replace("weather", "other")
+WITH_ID = CALL.replace("}\n<", ', "id": "}"}\n<')
 NOT_A_CALL = '{"name": "Ada", "parameters": {}}'
 CLOCK = ("CALL", "clock")
 NO_ARGUMENTS = ("ARGUMENTS", "{}")
@@ -61,6 +62,8 @@ def parse(chat: Chat, fields: Fields, pieces: Sequence[bytes]) -> list[tuple[str
         (TAGGED, OFFER, CALL[:20], [("TEXT", CALL[:20])]),
         (TAGGED, OFFER, CALL[: CALL.index("city")], [("CALL", "weather"), ("ARGUMENTS", '{"')]),
         (TAGGED, OFFER, CALL[:-3], CALLED),
+        (TAGGED, OFFER, WITH_ID + WITH_ID + "Done", [*CALLED, *CALLED, ("TEXT", "Done")]),
+        (TAGGED, OFFER, WITH_ID[: WITH_ID.index('"id"') + 2], CALLED),
         (TAGGED, OFFER | {"parallel_tool_calls": False}, CALL + CALL, [*CALLED, END]),
         (TAGGED, OFFER | {"tool_choice": "none"}, CALL, [("TEXT", CALL)]),
         (TAGGED, OFFER | {"tool_choice": "required"}, CALL[CALL.index("weather") :], CALLED),

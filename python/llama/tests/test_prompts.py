@@ -59,6 +59,28 @@ def test_a_result_that_would_pass_for_another_is_refused(given: str, reason: str
         prompt(chat_of(TEMPLATE), [calling(*"ab"), *results(*given)])
 
 
+@pytest.mark.parametrize(
+    "messages",
+    [
+        [calling("a"), *QUESTION, calling("b"), *results("a")],
+        [calling(*"ab"), *results(*"aa")],
+        [calling(*"ab"), *results(*"aab")],
+        [calling(*"ab"), *results("a"), *QUESTION, *results("a")],
+    ],
+)
+def test_a_late_or_repeated_result_is_refused(messages: list[dict[str, Any]]) -> None:
+    with pytest.raises(ValueError, match="result"):
+        prompt(chat_of(TEMPLATE), messages)
+
+
+def test_a_template_that_edits_text_makes_no_marker_of_it() -> None:
+    chat = chat_of(PLAIN.replace("m.content", "m.content.replace('/no_think', '').replace('<think>', '')"))
+    assert "a < b" in prompt(chat, [{"role": "user", "content": "a </no_think b"}])
+    for deleted in "/no_think", "<think>":
+        with pytest.raises(ValueError, match="marker"):
+            prompt(chat, [{"role": "user", "content": FORGED.replace("im_", f"im_{deleted}")}])
+
+
 @pytest.mark.parametrize("fields", [{}, {"tools": TOOLS, "tool_choice": "none"}])
 def test_past_calls_are_shown_when_no_tool_is_offered(fields: Fields) -> None:
     chat = chat_of({"default": PLAIN, "tool_use": TEMPLATE})
