@@ -37,11 +37,12 @@ func TestTheManualListsTheBugsThatTestsShow(t *testing.T) {
 		tested = append(tested, names(marked, string(source))...)
 		return err
 	})
-	page, readErr := fs.ReadFile(project, "docs/known-issues.md")
+	page, readErr := fs.ReadFile(project, "README.md")
 	if err := errors.Join(err, readErr); err != nil {
 		t.Fatal(err)
 	}
-	issues := names(listed, string(page))
+	_, section, _ := strings.Cut(string(page), "\n## Known issues\n")
+	issues := names(listed, section)
 	slices.Sort(issues)
 	slices.Sort(tested)
 	if !slices.Equal(issues, slices.Compact(tested)) {
