@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/jury"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/roster"
 )
 
@@ -226,7 +227,8 @@ func TestAFleetThatLosesItsJuriesTooPausesWithItsState(t *testing.T) {
 		}
 	}
 	f := s.finishSmoothly()
-	s.expect(c.longestWait < 3*time.Second && s.restarts == 1 && f.Generations == 1, "it waited %v, and %d processes started again", c.longestWait, s.restarts)
+	s.expect(c.longestWait < 3*time.Second && s.restarts == 1, "it waited %v, and %d processes started again", c.longestWait, s.restarts)
+	s.expect(f.RedoneSteps == 0 && !slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == record.Rebuilt }), "it has lost its state")
 }
 
 func TestAWholeClusterServesAgainAsSoonAsItsLeasesHaveEnded(t *testing.T) {

@@ -1,0 +1,22 @@
+# A guest delivers results of an epoch that has a successor
+
+**Found by** a model tester. **It is open, and has no fix that keeps the other promises.**
+
+**How it shows.** A machine with a gateway and a replica is cut off, and spares take the stages' names. The gateway restarts as a guest, and clients resume there. The stages join it as guests, and deliver 8 results that they had computed under their old epochs. The tokens are right.
+
+**Cause.** A stage [keeps its results as a guest](guests-dropped-their-results.md).
+
+**Why there is no fix.** Take a second run, in which the rest of the fleet and the directory are down, so that no spare takes a name. No message crosses the cut in either run, so that side acts alike in both. It has four choices.
+
+| It may | In the second run |
+| --- | --- |
+| Compute the positions again | A healthy stage runs steps twice. The mutant that takes `KeepsInstance` away does this, and so did the code before it |
+| Wait for the directory | Accepted streams hang, for up to six hours |
+| Fail the streams | Every stream fails when gateways restart in an outage |
+| Deliver | All promises hold |
+
+A gateway that does know of the successor invites no stage for that name. If it has taken the guest before it learns, it could refuse the old results only by having their steps run twice, which is worse.
+
+Each such result was computed while its epoch's lease ran, and is sent under a lease that runs. That is also how a stage that drains leaves its results to the next epoch of its name.
+
+**Test.** `TestKnownAGuestDeliversAResultOfItsOldEpoch`.
