@@ -107,7 +107,7 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 	if s.connections.replies.closing.Load() {
 		return nil, baton.ErrDraining
 	}
-	defer s.arrivals.add()()
+	defer s.arrivals.add(r)()
 	issued := s.gateway.Issued(r.Header.Get(cursorHeader), slot.account.client)
 	slot.resume = issued
 	if issued {

@@ -2,6 +2,7 @@ package openai
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -89,7 +90,8 @@ func (p *pulses) latest() []byte {
 		p.line = fmt.Appendf(nil, `{"ready":%t,"serving":%t,"draining":%t,"live":%d,%s`,
 			pulse.Ready, pulse.Serving, pulse.Draining, pulse.Live, p.model)
 		if waited := p.arrivals.longestWait() / time.Second; waited > 0 {
-			p.line = fmt.Appendf(p.line, `,"waited":%d`, waited)
+			marks, _ := json.Marshal(p.arrivals.marks()) // numbers cannot fail
+			p.line = fmt.Appendf(p.line, `,"waited":%d,"waiting":%s`, waited, marks)
 		}
 		if pulse.Share.Serial > 0 {
 			p.line = fmt.Appendf(p.line, `,"share_serial":%d`, pulse.Share.Serial)

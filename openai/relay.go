@@ -51,7 +51,7 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, account *account)
 	}
 	conn := connectionOf(r.Context())
 	conn.Pin()
-	memory, arrived := &claim{resource: s.bodies.memory, account: account, resume: true}, s.arrivals.add()
+	memory, arrived := &claim{resource: s.bodies.memory, account: account, resume: true}, s.arrivals.add(r)
 	var body []byte
 	letGo := func() {
 		if memory != nil {

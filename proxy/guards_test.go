@@ -9,9 +9,12 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -186,5 +189,32 @@ func TestAPlainStreamThatWaitsSendsComments(t *testing.T) {
 		if !lines.Scan() {
 			t.Fatal("the stream was silent until it failed")
 		}
+	}
+}
+
+func TestAnotherClientsSlowUploadDoesNotPassForWorkOnALostRequest(t *testing.T) {
+	d := newDirect(t, 0)
+	upload, err := net.Dial("tcp", d.Addr().String())
+	must(t, err)
+	defer upload.Close()
+	go func() {
+		_, err := fmt.Fprint(upload, "POST /v1/completions HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9999\r\n\r\n")
+		for ; err == nil; time.Sleep(100 * time.Millisecond) {
+			_, err = fmt.Fprint(upload, " ")
+		}
+	}()
+	wire := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.Addr().String()})
+	var lost atomic.Bool
+	losesFirst := func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && !lost.Swap(true) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			<-r.Context().Done()
+			return
+		}
+		wire.ServeHTTP(w, r)
+	}
+	proxy, began := proxyTo(t, serve(t, losesFirst), serve(t, losesFirst)), time.Now()
+	if got := post(t, proxy, ask(prompt)); got.status != http.StatusOK || time.Since(began) > bodyTimeout/2 {
+		t.Errorf("after %v, got %s", time.Since(began), got)
 	}
 }

@@ -4,6 +4,7 @@ package ticket
 
 import (
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -24,3 +25,6 @@ func Time(text string) (seconds uint32, counts bool) {
 	parsed, err := strconv.ParseUint(stamp, 10, 32)
 	return uint32(parsed), err == nil && time.Since(time.Unix(int64(parsed), 0)).Abs() <= lifetime
 }
+
+// Mark stands for a ticket where anyone may read it.
+func Mark(text string) uint32 { return crc32.ChecksumIEEE([]byte(text)) }

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"fernhollow.example/baton/internal/base/ticket"
 	"fernhollow.example/baton/internal/http/mux"
 )
 
@@ -28,6 +30,7 @@ type connection struct {
 	// waits is odd from when we wait for the gateway until it says something. A caller that stops reading so sees no silence.
 	waits    atomic.Uint64
 	answered atomic.Bool
+	mark     atomic.Uint32 // of the request's ticket
 
 	// Guarded by the watch's lock.
 	lastWaits uint64
@@ -54,6 +57,7 @@ func (c *connection) send(r *Request) error {
 	if r.Header != nil {
 		request.Header = r.Header.Clone() // a client with cookies adds to it
 	}
+	c.mark.Store(ticket.Mark(r.Header.Get(ticket.Header)))
 	c.waits.Add(1)
 	c.shared = c.gateway.carrier.open(request)
 	c.reply, err = c.gateway.carrier.do(request, c.shared) //nolint:bodyclose // close does
@@ -96,11 +100,15 @@ func (c *connection) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// waitsInLine reports whether the gateway says that it is working on a request of about this one's age.
+// waitsInLine reports whether the gateway says that it is working on this request or, in a crowd, on one of about its age.
 // Sending it again would only lose its place, or its upload.
 func (c *connection) waitsInLine() bool {
 	g := c.gateway
-	return !c.answered.Load() && g.state == beating && g.beat.Waited > 0 && time.Duration(g.beat.Waited)*time.Second >= c.quiet/2
+	if c.answered.Load() || g.state != beating {
+		return false
+	}
+	listed := g.beat.Waiting == nil || slices.Contains(g.beat.Waiting, c.mark.Load())
+	return listed && g.beat.Waited > 0 && time.Duration(g.beat.Waited)*time.Second >= c.quiet/2
 }
 
 // countSilence is called at every tick.

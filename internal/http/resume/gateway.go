@@ -40,6 +40,8 @@ type beat struct {
 	Live     int  `json:"live"`
 	// Waited is how many seconds the gateway has had the oldest request that it has yet to answer.
 	Waited int `json:"waited"`
+	// Waiting then has the marks of all such requests' tickets. It is nil if they are a crowd.
+	Waiting []uint32 `json:"waiting"`
 	served
 	liveShare
 }
