@@ -87,7 +87,14 @@ func (m *Model) submit(input []byte, choose func(suspect bool) *process, try fun
 // ask has a tokenizer answer a request whose body is some input.
 func (m *Model) ask(kind byte, input []byte, read func(body []byte) error) error {
 	request := call{kind: kind, timeout: encodeTimeout, write: func(dst []byte) []byte { return append(dst, input...) }, read: read}
-	choose := func(suspect bool) *process { return m.tokenizerFor(suspect || len(input) > longPromptBytes) }
+	choose := func(suspect bool) *process {
+		long := len(input) > longPromptBytes
+		if long && m.asker.Accepted && !m.long.running() { // a start may take longer than a resume can wait
+			m.reviveSoon(&m.long)
+			long = false
+		}
+		return m.tokenizerFor(suspect || long)
+	}
 	return m.submit(input, choose, func(c *conn) error { return c.do(request) })
 }
 

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"fernhollow.example/baton/model"
 )
@@ -40,4 +41,13 @@ func TestAShortPromptDoesNotWaitForLongOnes(t *testing.T) {
 func TestALongPromptIsServedByAnEngineThatStartsOnlyOnce(t *testing.T) {
 	t.Chdir(t.TempDir())
 	wantTokens(t, open(t, "mkdir lock && exec "+ownCommand()), longPrompt)
+}
+
+func TestAResumeDoesNotWaitForAProcessToStart(t *testing.T) {
+	t.Chdir(t.TempDir())
+	m, began := open(t, "mkdir lock || sleep 60; exec "+ownCommand()), time.Now()
+	_, err := model.Encode(m.For(t.Context(), model.Asker{Accepted: true, Arrived: began}), longPrompt)
+	if err != nil || time.Since(began) >= 9*time.Second {
+		t.Errorf("got %v after %v", err, time.Since(began))
+	}
 }
