@@ -67,7 +67,7 @@ func (f *targetFlags) connect() (*etcd.Directory, error) {
 // readStatus adds the likeliest mistake to an error: members that want a key just hang up, which
 // looks like an outage.
 func (f *targetFlags) readStatus(ctx context.Context, directory *etcd.Directory) (status.Report, error) {
-	report, err := status.ReadWithControls(ctx, directory)
+	report, err := status.Read(ctx, directory)
 	if err == nil {
 		var dead, doubtful []string
 		dead, doubtful, err = directory.Unreaped(ctx)

@@ -58,7 +58,7 @@ func (c *Cluster) readDirectory(ctx context.Context) (report status.Report, err 
 		return report, err
 	}
 	defer directory.Close()
-	return status.ReadWithControls(ctx, directory)
+	return status.Read(ctx, directory)
 }
 
 // withPIDs fills in the pids of directory members, and leaves out those that have no process.

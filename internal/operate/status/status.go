@@ -112,17 +112,12 @@ func Read(ctx context.Context, source Source) (Report, error) {
 		return withoutQuorum(members), err
 	}
 
-	return Of(members, entries), nil
-}
-
-// ReadWithControls is Read, with cordons and shares.
-func ReadWithControls(ctx context.Context, source *etcd.Directory) (Report, error) {
-	report, err := Read(ctx, source)
-	if err != nil {
-		return report, err
+	report := Of(members, entries)
+	if store, ok := source.(directory.ControlStore); ok {
+		var controls control.Controls
+		controls, err = control.Read(ctx, store)
+		report.Obey(controls)
 	}
-	controls, err := control.Read(ctx, source)
-	report.Obey(controls)
 	return report, err
 }
 

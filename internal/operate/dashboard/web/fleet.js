@@ -58,13 +58,16 @@ export const loadOf = (live) => (live === undefined ? "load unknown" : counted(l
 /** @param {Holder} holder */
 const processOf = (holder) => `${holder.host ?? "?"}, pid ${holder.pid}`;
 
+/** @param {Holder} holder */
+const termOf = (holder) => (placeOf(holder.name) === holder.name ? `epoch ${holder.epoch}` : "guest");
+
 /** @param {Place} place */
 function describe({ state, live, holder, newcomer }) {
   if (!holder) return "no process holds this name";
   if (state === "gone") return `missing · was on ${processOf(holder)}`;
   const moving = newcomer ? ` · moving to ${processOf(newcomer)}` : "";
   const why = holder.reason ? `: ${holder.reason}` : "";
-  return `${holder.state}${why} · ${loadOf(live)} · epoch ${holder.epoch} · ${processOf(holder)}${moving}`;
+  return `${holder.state}${why} · ${loadOf(live)} · ${termOf(holder)} · ${processOf(holder)}${moving}`;
 }
 
 function showDetail() {
@@ -122,7 +125,7 @@ function contentOf({ state, live, holder, newcomer }, density) {
     element("span", "quiet", element("b", "", String(live ?? "?")), element("span", "unit", " live")),
     element("span", "state", newcomer ? "moving" : wordFor(state)),
     element("small", "", holder.host ?? "?"),
-    element("small", "process", element("span", "", `pid ${holder.pid}`), " ", element("span", "", `epoch ${holder.epoch}`)),
+    element("small", "process", element("span", "", `pid ${holder.pid}`), " ", element("span", "", termOf(holder))),
   ];
 }
 
