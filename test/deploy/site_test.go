@@ -113,6 +113,9 @@ func (s *site) startAll() *site {
 		}
 		s.gateways = append(s.gateways, s.start(machine, "baton-gateway"))
 	}
+	confirm := exec.Command(program, "free-names", "--first-start")
+	confirm.Env = s.environment(1)
+	must(confirm.Output())
 	for _, targets := range s.scrapeTargets() {
 		for _, target := range targets {
 			s.awaitStatus(target, "/readyz", http.StatusOK)
@@ -182,10 +185,14 @@ func (s *site) complete(ctx context.Context, prompt, fields string) (*http.Respo
 // generations returns how many all gateways run.
 func (s *site) generations() (total int) {
 	for machine := 1; machine <= 3; machine++ {
-		_, metrics := s.get(s.address(machine, 8080), "/metrics", s.token)
-		total += must(strconv.Atoi(regexp.MustCompile(`(?m)^baton_gateway_generations (\d+)$`).FindStringSubmatch(metrics)[1]))
+		total += s.generationsAt(machine)
 	}
 	return total
+}
+
+func (s *site) generationsAt(machine int) int {
+	_, metrics := s.get(s.address(machine, 8080), "/metrics", s.token)
+	return must(strconv.Atoi(regexp.MustCompile(`(?m)^baton_gateway_generations (\d+)$`).FindStringSubmatch(metrics)[1]))
 }
 
 func (s *site) freezeGateways() {
