@@ -24,9 +24,9 @@ type connection struct {
 	all   *connections
 	armed time.Time // when the deadline was last moved
 
-	// For Close: the client was found behind in a shutdown, and a write to it has failed.
-	behind, failed atomic.Bool
-	lingering      sync.Once
+	// For Close: the client was found behind in a drain, its reply is all written, and a write to it has failed.
+	behind, idle, failed atomic.Bool
+	lingering            sync.Once
 
 	turns   *turns
 	hasTurn atomic.Bool // the present request has had its turn

@@ -125,6 +125,8 @@ func NewServer(config Config) *Server {
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	connlimit.Guard(s.http)
+	noteIdleness(s.http)
+	s.connections.replies.begin = config.Gateway.BeginReply
 	return s
 }
 
@@ -146,6 +148,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		return err
 	}
 	go s.followStages(serving)
+	go s.watchReaders(serving)
 	s.gateway.AcceptRelays(func() (net.Conn, error) { return s.tunnels.dial(listener.Addr()) })
 	go func() { _ = s.http.Serve(s.connections.limit(s.connections.sharing.streams, turns)) }() // until Shutdown
 	if err := s.http.Serve(s.connections.limit(listener, turns)); !errors.Is(err, http.ErrServerClosed) {

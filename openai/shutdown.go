@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"maps"
+	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +19,7 @@ import (
 
 const (
 	shutdownPoll = 20 * time.Millisecond
+	readerPoll   = 100 * time.Millisecond
 	// firstRequestInShutdown is how long a shutdown waits for a new connection's request.
 	firstRequestInShutdown = 100 * time.Millisecond
 )
@@ -24,21 +27,55 @@ const (
 // replies has the connections whose latest request was an accepted completion.
 type replies struct {
 	closing atomic.Bool
+	begin   func() (done func()) // counts a reply as the gateway's work
 
 	mu    sync.Mutex
-	conns map[*connection]struct{}
+	conns map[*connection]func() // done, for a client that is behind
 }
 
 func (r *replies) add(c *connection) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.conns[c] = struct{}{}
+	if _, known := r.conns[c]; !known {
+		r.conns[c] = nil
+	}
 }
 
 func (r *replies) remove(c *connection) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if done := r.conns[c]; done != nil {
+		done()
+	}
 	delete(r.conns, c)
+}
+
+// noteBehind counts a reply as work until its client has closed, since being written says little of it.
+func (r *replies) noteBehind(c *connection) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if done, known := r.conns[c]; known && done == nil {
+		c.behind.Store(true)
+		r.conns[c] = r.begin()
+	}
+}
+
+// watchReaders looks for slow ones while the gateway drains or is cordoned, until ctx ends.
+func (s *Server) watchReaders(ctx context.Context) {
+	for ticks := time.Tick(readerPoll); ctx.Err() == nil; <-ticks {
+		if s.gateway.Pulse().Draining {
+			s.connections.replies.noteSlowReaders()
+		}
+	}
+}
+
+// noteIdleness has each connection know whether its last reply is all written.
+func noteIdleness(server *http.Server) {
+	guard := server.ConnState
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		guard(conn, state)
+		conn.(*connection).idle.Store(state == http.StateIdle)
+	}
 }
 
 // noteSlowReaders returns the number of connections.
@@ -47,8 +84,15 @@ func (r *replies) noteSlowReaders() int {
 	conns := slices.Collect(maps.Keys(r.conns))
 	r.mu.Unlock()
 	for _, c := range conns {
+		unsent := 0
 		if c.socket != nil && c.stream == nil {
-			_ = c.socket.Control(func(fd uintptr) { c.behind.CompareAndSwap(false, rawio.Unsent(fd) > 0) })
+			_ = c.socket.Control(func(fd uintptr) { unsent = rawio.Unsent(fd) })
+		}
+		if unsent > 0 {
+			r.noteBehind(c)
+		}
+		if c.behind.Load() && c.idle.Load() {
+			_ = c.Close() // or its client would keep it for the next request
 		}
 	}
 	return len(conns)

@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -170,4 +172,28 @@ func TestADrainingGatewayLeavesAnothersStreamToOneThatServes(t *testing.T) {
 	f.gateway.Drain()
 	f.post(body, cursorHeader, anothers).wantError(http.StatusServiceUnavailable, "draining")
 	wantSame(t, f.post(body, cursorHeader, own).StatusCode, http.StatusOK)
+}
+
+func TestADrainLastsUntilASlowClientHasReadAll(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t).start(1)
+	answer, _ := c.reference("Hi", 100)
+	c.tokenizer = wordy{c.tokenizer, answer}
+	f := c.front()
+	conn := f.dial(postOf(ask(everything + `,"max_tokens":100`)))
+	await(t, "the generation to end unread", func() bool { return f.gateway.Stats().Completed == 1 })
+	left := make(chan error, 1)
+	f.gateway.Drain()
+	go func() { left <- f.gateway.Wait() }()
+	await(t, "the client to be found behind", func() bool {
+		f.connections.replies.mu.Lock()
+		defer f.connections.replies.mu.Unlock()
+		return slices.ContainsFunc(slices.Collect(maps.Keys(f.connections.replies.conns)), func(c *connection) bool { return c.behind.Load() })
+	})
+	wantSame(t, summarize(t, f.answer(conn).events()...).used, 100)
+	if time.Sleep(300 * time.Millisecond); len(left) > 0 {
+		t.Error("the gateway has left while a load balancer may still be passing the end on")
+	}
+	_ = conn.Close()
+	await(t, "the gateway to leave", func() bool { return len(left) > 0 })
 }

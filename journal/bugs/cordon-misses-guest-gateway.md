@@ -8,6 +8,8 @@
 
 **A wrong guess.** The first design required an answer from every gateway that a stage had a connection with. A vanished machine's idle connection lasts for minutes, and would have failed the very cordon that its loss calls for. All are asked, but only one that has proved its lease must answer.
 
-**Test.** `TestACordonFindsAnUnlistedGatewayAndWaitsForItsReplies`.
+**What the fix broke.** A server looked for slow readers only in its shutdown, which now began after their replies were written. So it closed its port while HAProxy still held half of one, and HAProxy cut it. It now looks throughout a drain or a cordon, and a slow reader's reply is work until that client closes.
+
+**Tests.** `TestACordonFindsAnUnlistedGatewayAndWaitsForItsReplies` and `TestADrainLastsUntilASlowClientHasReadAll`.
 
 **Cost.** A command dials each stage two or three times, and gives up in an outage that it used to wait out. A draining gateway keeps its name until its replies are sent.
