@@ -166,3 +166,20 @@ func TestACordonWaitsUntilABalancerKnowsAnotherGateway(t *testing.T) {
 	other.Drain()
 	eventually(t, 10*time.Second, "with nobody to wait for, it obeys", func() bool { return gateway.Pulse().Draining })
 }
+
+func TestAMoveToACordonedHostWaits(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	gateway := c.startGateway(baton.GatewayConfig{})
+	c.setCordons(control.Place{Host: "out"})
+	c.node.Host = "out"
+	moved := make(chan *baton.Stage, 1)
+	go func() { moved <- c.startStage(baton.StageConfig{Replace: true}) }()
+	eventually(t, 10*time.Second, "the newcomer is listed", func() bool { return len(moved) > 0 || len(gateway.Holders()) == 4 })
+	time.Sleep(time.Second)
+	if len(moved) > 0 {
+		t.Fatal("the last usable replica was replaced")
+	}
+	c.setCordons()
+	eventually(t, 30*time.Second, "the move ends", func() bool { return len(moved) > 0 })
+}

@@ -166,7 +166,7 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 		return roster.StageName(spec.Name, replica, config.Stage)
 	}
 	if config.Replace {
-		err = p.Replace(ctx, config.Replica, name)
+		err = p.Replace(ctx, config.Replica, name, func() error { return s.readiness.CheckForMove(p) })
 	} else {
 		err = p.Join(ctx, func(ctx context.Context) error { return p.Claim(ctx, config.Replica, name) })
 	}

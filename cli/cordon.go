@@ -86,9 +86,13 @@ func checkCordon(report status.Report, census control.Census, place control.Plac
 		return fmt.Errorf("%w; --force cordons it anyway", unknownPlace(report, place))
 	}
 	if last := report.LastAt(place, controls); len(last) > 0 {
-		return fmt.Errorf("%s has the last %s, so new requests would be refused; --force goes on anyway", place, last[0])
+		return errLast(place, last[0])
 	}
 	return nil
+}
+
+func errLast(place control.Place, job string) error {
+	return fmt.Errorf("%s has the last %s, so new requests would be refused; --force goes on anyway", place, job)
 }
 
 func unknownPlace(report status.Report, place control.Place) error {

@@ -34,6 +34,9 @@ func (c *drainCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if c.Name != "" {
 		return baton.Drain(ctx, target.node(), c.Name)
 	}
+	if last := target.report.OnlyAt(c.place()); len(last) > 0 && !c.Force {
+		return errLast(c.place(), last[0])
+	}
 	processes, err := c.cordon(ctx, target, stdout)
 	if err != nil {
 		return err

@@ -130,6 +130,9 @@ func (n *Node) claimWhenFree(ctx context.Context, name string, held func() error
 	}
 }
 
+// ErrNotYet is how an approval has [Node.TakeOver] wait, and ask again.
+var ErrNotYet = errors.New("the holder is still needed")
+
 // TakeOver serves under a temporary name, asks the holder of a name to drain, and then claims it.
 // A holder that does not answer loses the name when its lease ends. If approve returns an error
 // for a holder, or the holder's transport has other settings, TakeOver leaves it alone and fails.
@@ -146,7 +149,9 @@ func (n *Node) TakeOver(ctx context.Context, name, temporary string, approve fun
 		if err != nil || holder.Instance == draining || holder.Instance == n.instance() {
 			return nil
 		}
-		if err := approve(holder); err != nil {
+		if err := approve(holder); errors.Is(err, ErrNotYet) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		_, err = Ask(ctx, n.config.Transport, holder, TopicDrain, "")

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/node"
@@ -14,6 +15,9 @@ import (
 // FirstStray is the number from which a draining process looks for a name to finish its work under.
 // A low one may be that of a peer that is only paused, which would then stop, and so both would leave.
 const FirstStray = 1_000_000
+
+// A move asks the gateways again after unusableRest, and says why it waits after unusablePatience.
+const unusableRest, unusablePatience = 100 * time.Millisecond, 3 * time.Second
 
 // description is the Meta of a process's record.
 type description struct {
@@ -57,7 +61,9 @@ func (p *Process) claimAnyFree(ctx context.Context, from int, nameOf func(number
 }
 
 // Replace takes a name and its generations from their holder, unless this process could not serve them.
-func (p *Process) Replace(ctx context.Context, number int, nameOf func(number int) string) error {
+// It leaves the holder alone until usable returns nil.
+func (p *Process) Replace(ctx context.Context, number int, nameOf func(number int) string, usable func() error) error {
+	warnAt := time.Now().Add(unusablePatience)
 	p.naming.Store(&naming{nameOf: nameOf})
 	name := nameOf(number)
 	meta, _ := json.Marshal(description{Info: p.Info, Replacement: true}) // plain fields cannot fail
@@ -75,7 +81,16 @@ func (p *Process) Replace(ctx context.Context, number int, nameOf func(number in
 		case theirs.Contradicts(p.Info):
 			return fmt.Errorf("cannot replace %s, which computes something else from the same input: drain the one that is wrong, or %s", name, settingsAdvice)
 		}
-		return nil
+		err := usable()
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(warnAt) {
+			warnAt = time.Now().Add(time.Minute)
+			p.Config.Logger.Warn("the move waits until this process can be used, and the old one serves meanwhile", "name", name, "cause", err)
+		}
+		time.Sleep(unusableRest)
+		return node.ErrNotYet
 	})
 }
 

@@ -38,14 +38,12 @@ type Settler struct {
 func (s *Settler) Look(views []steer.HolderView) (opinions []roster.Opinion, settled bool) {
 	next := map[process]judgement{}
 	for _, view := range views {
-		if strings.HasSuffix(view.Name, roster.Incoming("")) {
-			continue // it would be taken for the holder that it replaces
-		}
 		key := process{view.Name, view.Epoch}
 		j := s.judgements[key].after(view)
 		j.served = s.judgements[key].served || takesWork(view.State)
 		next[key] = j
-		if j.opinion.State != "" {
+		// An opinion of an incoming process would be taken for one of the holder that it replaces.
+		if j.opinion.State != "" && !strings.HasSuffix(view.Name, roster.Incoming("")) {
 			opinions = append(opinions, j.opinion)
 		}
 	}

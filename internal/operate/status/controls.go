@@ -49,6 +49,19 @@ func (r Report) LastAt(place control.Place, controls control.Controls) (jobs []s
 	return jobs
 }
 
+// OnlyAt is LastAt for ending a place's processes, which count though they be cordoned: lifting that would bring them back.
+func (r Report) OnlyAt(place control.Place) []string {
+	r.Gateways, r.Endpoints = slices.Clone(r.Gateways), slices.Clone(r.Endpoints)
+	for _, rows := range [][]Process{r.Gateways, r.Endpoints} {
+		for i, p := range rows {
+			if p.State == Cordoned && place.Has(p.Host, p.Zone) {
+				rows[i].State = Serving
+			}
+		}
+	}
+	return r.LastAt(place, control.Controls{})
+}
+
 // At returns the gateways and stages at a place.
 func (r Report) At(place control.Place) []Process {
 	return slices.DeleteFunc(r.Nodes(), func(p Process) bool { return !place.Has(p.Host, p.Zone) })
