@@ -1,4 +1,4 @@
-// Package scratch is the store's disk: one file with no name, so nothing outlives the process.
+// Package scratch is the store's disk: one encrypted file with no name, so nothing readable outlives the process.
 // The kernel keeps it in its page cache while there is memory to spare.
 package scratch
 
@@ -25,6 +25,7 @@ const maxDirty = 8 << 20
 // File implements store.SharedDisk.
 type File struct {
 	file          *os.File
+	secrecy       *secrecy
 	measure       func(*os.File) (usage, error)
 	do            func(event func(now clock.Time)) bool
 	limit         atomic.Int64
@@ -70,6 +71,7 @@ func Create(dir string) (*File, error) {
 func newFile(file *os.File, measure func(*os.File) (usage, error)) *File {
 	f := &File{file: file, measure: measure, reads: lane{wake: make(chan struct{}, 1)}, writes: lane{wake: make(chan struct{}, 1)}}
 	f.calls, f.written = make(chan func()), make(chan struct{}, 1)
+	f.secrecy = newSecrecy()
 	f.limit.Store(math.MaxInt64)
 	f.lookAtDisk()
 	return f
@@ -109,6 +111,7 @@ func (f *File) Close() { _ = f.file.Close() } // nothing in it is wanted
 func (f *File) Read(t *store.Transfer, done func(now clock.Time)) {
 	go func() {
 		_, t.Err = f.file.ReadAt(t.Bytes, t.Offset)
+		f.secrecy.open(t.Offset, t.Bytes)
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.answers, f.answered = append(f.answers, done), f.answered+len(t.Bytes)
@@ -142,7 +145,7 @@ func (f *File) Write(transfers []store.Transfer, done func(now clock.Time)) {
 			t := &transfers[i]
 			t.Err = refusal
 			if refusal == nil {
-				_, t.Err = f.file.WriteAt(t.Bytes, t.Offset)
+				_, t.Err = f.file.WriteAt(f.secrecy.seal(t.Offset, t.Bytes), t.Offset)
 			}
 			f.dirty += len(t.Bytes)
 			f.writes.count(len(t.Bytes))

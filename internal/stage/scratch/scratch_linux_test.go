@@ -1,6 +1,7 @@
 package scratch
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"sync/atomic"
@@ -70,7 +71,8 @@ func TestASmallWriteDoesNotChangeThreads(t *testing.T) {
 		f.calls <- func() { <-t.Context().Done() } // keeps the other thread busy
 		f.Write([]store.Transfer{{Bytes: []byte("state")}}, nil)
 		synctest.Wait()
-		if written, err := os.ReadFile(file.Name()); string(written) != "state" {
+		written, err := os.ReadFile(file.Name())
+		if f.secrecy.open(0, written); string(written) != "state" {
 			t.Errorf("the file has %q (%v)", written, err)
 		}
 	})
@@ -123,5 +125,37 @@ func TestATmpfsIsNoDisk(t *testing.T) {
 	}
 	if _, err := Create("/dev/shm"); !errors.Is(err, ErrInMemory) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestTheFileHasNoneOfTheStatesBytes(t *testing.T) {
+	f, done := onSmallDisk(t, 0), make(chan struct{})
+	finished := func(clock.Time) { done <- struct{}{} }
+	state := bytes.Repeat([]byte("a secret"), 1000)
+	seen := map[string]bool{}
+	for _, offset := range []int64{0, 0, mebibyte} {
+		f.Write([]store.Transfer{{Offset: offset, Bytes: state}}, finished)
+		<-done
+		raw := make([]byte, len(state))
+		if _, err := f.file.ReadAt(raw, offset); err != nil {
+			t.Fatal(err)
+		}
+		if bytes.Contains(raw, []byte("secret")) || seen[string(raw)] {
+			t.Errorf("at %d, the file has the state, or the same bytes as after an earlier write", offset)
+		}
+		seen[string(raw)] = true
+		read := store.Transfer{Offset: offset, Bytes: make([]byte, len(state))}
+		f.Read(&read, finished)
+		if <-done; read.Err != nil || bytes.Count(read.Bytes, []byte("a secret")) != 1000 {
+			t.Errorf("at %d, other bytes come back: %v", offset, read.Err)
+		}
+	}
+}
+
+func BenchmarkSeal(b *testing.B) {
+	s, chunk := newSecrecy(), make([]byte, 256<<10)
+	b.SetBytes(int64(len(chunk)))
+	for b.Loop() {
+		s.seal(0, chunk)
 	}
 }
