@@ -194,6 +194,10 @@ func (r *Reply) end() error {
 	if len(r.items) == 0 {
 		r.text = r.openItem(&item{kind: messageKind}) // an agent would take no message as a reason to ask again
 	}
+	if r.call != nil && r.text != nil && json.Valid(r.call.text) { // any cut fell in the text after it
+		r.closeItem(r.call, completed)
+		r.call = nil
+	}
 	r.closeItems(p.Status)
 	for _, it := range r.items {
 		p.Output = append(p.Output, it.object())

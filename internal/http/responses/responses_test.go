@@ -175,3 +175,13 @@ func TestTheLimitOnMetadataCountsCharacters(t *testing.T) {
 		}
 	}
 }
+
+func TestACutInTheTextAfterACallLeavesTheCallCompleted(t *testing.T) {
+	for arguments, want := range map[string]string{"{}": completed, "{": incomplete} {
+		call := delta(`"tool_calls":[{"id":"c","function":{"name":"f","arguments":"` + arguments + `"}}]`)
+		reply, _ := feed(t, call, delta(`"content":"<tool"`), `{"choices":[{"finish_reason":"length"}]}`, `{"choices":[],"usage":{}}`, "[DONE]")
+		if reply.items[0].status != want || reply.items[1].status != incomplete {
+			t.Errorf("the call with %s is %s, and the text %s", arguments, reply.items[0].status, reply.items[1].status)
+		}
+	}
+}
