@@ -86,7 +86,7 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 	}
 	var opening []byte
 	if s.sendsPrompt(c, r) {
-		opening = appendPromptLines(nil, c.Prompt)
+		opening = c.promptLines(&s.spec)
 	}
 	c.Prompt = nil // the generation has its own
 	switch {

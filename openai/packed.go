@@ -12,7 +12,7 @@ import (
 
 // This file lets a client keep its prompt's tokens, and resume with those in place of the text. One
 // engine would otherwise have to tokenize all the prompts of a lost gateway while their clients wait.
-// The cursor covers the tokens, so a client cannot bring others.
+// The cursor covers the prompt, so a client cannot bring another. With other stop tokens, it could only end its own answer elsewhere.
 
 const (
 	// promptHeader is "keep" in a request whose client wants them.
@@ -26,11 +26,12 @@ func (s *Server) sendsPrompt(c *completion, r *http.Request) bool {
 	return queued && c.Resumable && !c.packed && r.Header.Get(promptHeader) == "keep"
 }
 
-// appendPromptLines appends tokens as varints in base64, over some lines. An empty one ends them.
-func appendPromptLines(dst []byte, tokens []model.Token) []byte {
-	raw := make([]byte, 0, 3*len(tokens))
-	for _, token := range tokens {
-		raw = binary.AppendUvarint(raw, uint64(token))
+// promptLines returns the prompt's tokens as varints in base64, over some lines. An empty one ends them.
+// If there are stop strings, the vocabulary's size follows, and then the tokens that they name.
+func (r *request) promptLines(spec *model.Spec) (dst []byte) {
+	raw := appendVarints(make([]byte, 0, 3*len(r.Prompt)), r.Prompt)
+	if len(r.stops) > 0 {
+		raw = appendVarints(binary.AppendUvarint(raw, uint64(spec.Vocabulary)), r.stopTokens)
 	}
 	for part := range slices.Chunk(raw, writeBytes/4*3) { // whole groups of three, so that the lines can be joined
 		dst = append(base64.RawURLEncoding.AppendEncode(append(dst, "prompt: "...), part), '\n')
@@ -38,7 +39,14 @@ func appendPromptLines(dst []byte, tokens []model.Token) []byte {
 	return append(dst, "prompt:\n"...)
 }
 
-func unpackPrompt(member json.RawMessage, spec *model.Spec) (tokens []model.Token, err error) {
+func appendVarints(dst []byte, tokens []model.Token) []byte {
+	for _, token := range tokens {
+		dst = binary.AppendUvarint(dst, uint64(token))
+	}
+	return dst
+}
+
+func (r *request) unpackPrompt(member json.RawMessage, spec *model.Spec) (tokens []model.Token, err error) {
 	errMalformed := badField(packedField, "invalid_value", "must be what the stream's prompt lines had")
 	var text string
 	if json.Unmarshal(member, &text) != nil {
@@ -50,10 +58,17 @@ func unpackPrompt(member json.RawMessage, spec *model.Spec) (tokens []model.Toke
 	}
 	for len(raw) > 0 && len(tokens) < spec.MaxPositions {
 		token, size := binary.Uvarint(raw)
-		if size <= 0 || token >= uint64(spec.Vocabulary) {
+		switch {
+		case token == uint64(spec.Vocabulary) && !r.packedStops:
+			r.packedStops = true
+		case size <= 0 || token >= uint64(spec.Vocabulary) || len(r.stopTokens) == maxStops:
 			return nil, errMalformed
+		case r.packedStops:
+			r.stopTokens = append(r.stopTokens, model.Token(token))
+		default:
+			tokens = append(tokens, model.Token(token))
 		}
-		tokens, raw = append(tokens, model.Token(token)), raw[size:]
+		raw = raw[size:]
 	}
 	return tokens, nil
 }

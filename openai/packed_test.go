@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"fernhollow.example/baton/model"
@@ -26,4 +27,30 @@ func TestAPackedPromptServesOnlyItsOwnCursor(t *testing.T) {
 	for _, malformed := range []any{7, "", "!", "gA", "_____w8"} {
 		f.post(askf(members, malformed), cursorHeader, cursor).wantError(http.StatusBadRequest, "invalid_value")
 	}
+}
+
+func TestAPackedResumeWithStopStringsNeedsNoTokenizer(t *testing.T) {
+	t.Parallel()
+	var down atomic.Bool
+	c := newCluster(t).start(1)
+	c.tokenizer = queued{Tokenizer: c.tokenizer, wait: func(model.Asker, string) error {
+		if down.Load() {
+			return model.ErrEngineLost
+		}
+		return nil
+	}}
+	f := c.front()
+	const members = resumableEight + `,"stop":"User:"`
+	first := f.post(ask(members), promptHeader, "keep")
+	packed := regexp.MustCompile(`^prompt: (\S+)\n`).FindStringSubmatch(first.body())[1]
+	down.Store(true)
+	wantSame(t, len(f.post(askf(members+`,"prompt":null,"packed_prompt":%v`, packed), cursorHeader, first.Header.Get(startHeader)).events()), 8+2)
+}
+
+func TestAPackedPromptBringsItsStopTokens(t *testing.T) {
+	spec, got := newFake(t).Spec(), &request{}
+	sent := &request{stops: [][]byte{{'a'}, {'b'}}, stopTokens: []model.Token{7, 200}}
+	sent.Prompt = []model.Token{1, 2}
+	prompt, err := got.unpackPrompt(quote(strings.Fields(string(sent.promptLines(&spec)))[1]), &spec)
+	wantSame(t, []any{prompt, got.readStopTokens(&fields{}, &spec, nil), err}, []any{sent.Prompt, sent.stopTokens, nil})
 }

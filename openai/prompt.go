@@ -32,7 +32,7 @@ func (r *request) readPrompt(f *fields, spec model.Spec, tokenizer model.Tokeniz
 		err = badField(packedField, "invalid_value", "takes the place of %s", name)
 	case packed != nil:
 		r.packed = true
-		tokens, err = unpackPrompt(packed, &spec)
+		tokens, err = r.unpackPrompt(packed, &spec)
 	case raw == nil:
 		err = badField(name, "missing_required_parameter", "is required")
 	case r.chat:

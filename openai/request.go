@@ -29,6 +29,7 @@ type request struct {
 	stopTokens      []model.Token
 	hasNames        bool       // some message has a name
 	packed          bool       // the prompt came as the tokens that an earlier stream gave
+	packedStops     bool       // and stopTokens came with it
 	ceiling         baton.Tier // the highest that it allows
 	namesTier       bool
 	logprobs        bool

@@ -11,8 +11,8 @@ import (
 
 // readStopTokens returns the special tokens that a request's stop strings name.
 func (r *request) readStopTokens(f *fields, spec *model.Spec, tokenizer model.Tokenizer) (tokens []model.Token) {
-	if f.err != nil {
-		return nil // spare the tokenizer
+	if f.err != nil || r.packedStops {
+		return r.stopTokens // spare the tokenizer
 	}
 	for _, stop := range r.stops {
 		special, alone, err := specialTokensIn(string(stop), tokenizer)
