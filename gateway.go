@@ -199,7 +199,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		return nil, err
 	}
 	g := &Gateway{config: config, departure: departure{openGateways: map[string]openGateway{}}}
-	g.others = otherVersions{gateways: map[string]foreigner{}, stages: map[string]foreigner{}}
+	g.others = otherVersions{peers: map[string]foreigner{}, gateways: map[string]foreigner{}, stages: map[string]foreigner{}}
 	p := &g.process
 	var err error
 	if g.spec, err = config.prepare(p, config.Model, roster.Info{Role: roster.Gateway, URL: config.URL}); err != nil {

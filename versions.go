@@ -30,6 +30,8 @@ const clusterPassProtocol = 4
 // otherVersions has their processes.
 type otherVersions struct {
 	gateways, stages map[string]foreigner // by name
+	// peers are the gateways of this gateway's own version.
+	peers map[string]foreigner
 	// left has the stages that have left in the last cursor.Window, oldest first. A cursor may name no others.
 	left       []foreigner
 	anyGateway atomic.Bool // so that a crowd of resumes need not wait for the lock twice
@@ -53,7 +55,11 @@ func (g *Gateway) noteVersions(changes []directory.Change) {
 		}
 		switch {
 		case change.Gone || !ok:
-		case info.ModelName != g.spec.Name || other.version == version{g.fingerprint, wire.Protocol}:
+		case info.ModelName != g.spec.Name:
+		case other.version == version{g.fingerprint, wire.Protocol}:
+			if info.Role == roster.Gateway {
+				g.others.peers[change.Name] = other
+			}
 		case info.Role == roster.Gateway:
 			g.others.gateways[change.Name] = other
 		default:
@@ -73,6 +79,7 @@ func (o *otherVersions) remove(name string, now clock.Time) {
 	}
 	delete(o.gateways, name)
 	delete(o.stages, name)
+	delete(o.peers, name)
 }
 
 // versionOf returns that of a cursor's holders, or zero if none is known.
@@ -143,5 +150,21 @@ func (g *Gateway) GatewaysFor(cursor, client string) (gateways []OtherGateway) {
 			}
 		}
 	}
+	return gateways
+}
+
+// Peers returns the other gateways of this version, in random order. One that cannot be reached as privately as the links is left out.
+func (g *Gateway) Peers() (gateways []OtherGateway) {
+	var peers map[string]foreigner
+	g.process.Node.InspectBatched(func(clock.Time) {
+		peers = maps.Clone(g.others.peers)
+		delete(peers, g.owner.Name())
+	})
+	for _, peer := range peers {
+		if way, ok := g.wayTo(peer); ok {
+			gateways = append(gateways, way)
+		}
+	}
+	rand.Shuffle(len(gateways), func(i, j int) { gateways[i], gateways[j] = gateways[j], gateways[i] })
 	return gateways
 }

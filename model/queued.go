@@ -27,6 +27,8 @@ type Asker struct {
 	Accepted bool
 	// Movable means that the stream can go on at another gateway, so its parser waits only briefly for a restart.
 	Movable bool
+	// Stranded, if set, reports that no other gateway could take the stream now. Its parser then waits on.
+	Stranded func() bool
 	// Aside, if set, runs each call's wait, so that the server can let go of what others need meanwhile.
 	Aside func(wait func())
 }

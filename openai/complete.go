@@ -138,7 +138,7 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 	}
 	if err == nil {
 		c.Stays = r.Header.Get(startHeader) == "stay"
-		asker.Movable = c.Resumable && !c.Stays
+		asker.Movable, asker.Stranded = c.Resumable && !c.Stays, s.peers.areDown
 		err = c.openReader(&s.spec, s.tokenizerFor(r.Context(), asker))
 	}
 	if err != nil && slot.account.revoked && !explain(err).mayPass() {

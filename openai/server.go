@@ -80,6 +80,7 @@ type Server struct {
 	errors          *statuses.Counts
 	arrivals        arrivals
 	targets         targets
+	peers           peers
 	tunnels         tunnels
 	writers         *writers
 	pause           pause
@@ -111,6 +112,7 @@ func NewServer(config Config) *Server {
 		intake:      newIntake(),
 		errors:      statuses.New(http.StatusBadRequest, http.StatusUnauthorized, http.StatusNotFound, http.StatusTooManyRequests, http.StatusServiceUnavailable),
 		targets:     targets{all: map[baton.OtherGateway]*target{}},
+		peers:       peers{gateway: config.Gateway},
 		writers:     startWriters(config.Gateway.NoteDeliveryWait),
 	}
 	s.pulses = newPulses(config.Gateway, s.readPulse, &s.arrivals)

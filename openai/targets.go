@@ -120,7 +120,7 @@ func (ts *targets) follow(ctx context.Context, other baton.OtherGateway, t *targ
 	}
 	for ; ctx.Err() == nil; time.Sleep(pulseInterval) {
 		heard := false
-		err := listenToPulse(ctx, other, func() {
+		err := listenToPulse(ctx, other, func([]byte) {
 			heard = true
 			note(nil)
 		})
@@ -152,7 +152,7 @@ func (ts *targets) judge(ctx context.Context, t *target) {
 }
 
 // listenToPulse calls beat for each line, until the pulse fails or falls silent.
-func listenToPulse(ctx context.Context, other baton.OtherGateway, beat func()) error {
+func listenToPulse(ctx context.Context, other baton.OtherGateway, beat func(line []byte)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silence := time.AfterFunc(relayPulseTime, func() { cancel(errNoPulse) })
@@ -176,6 +176,6 @@ func listenToPulse(ctx context.Context, other baton.OtherGateway, beat func()) e
 			return fmt.Errorf("the answer is not the pulse of version %s", other.ModelVersion)
 		}
 		silence.Reset(relayPulseTime)
-		beat()
+		beat(line)
 	}
 }

@@ -138,3 +138,31 @@ func TestOnlyAResumableStreamThatNeedNotStayIsMovable(t *testing.T) {
 	f.post(ask(stream + `,"resumable":true`)).events()
 	wantSame(t, movable.Load(), true)
 }
+
+// mortal is a tokenizer whose engine can be down.
+type mortal struct {
+	model.Tokenizer
+	down *atomic.Bool
+}
+
+func (m mortal) For(context.Context, model.Asker) model.Tokenizer { return m }
+
+func (m mortal) Ready() error {
+	if m.down.Load() {
+		return model.ErrEngineLost
+	}
+	return nil
+}
+
+func TestAStreamIsStrandedOnlyWhileNoPeerServes(t *testing.T) {
+	t.Parallel()
+	var down atomic.Bool
+	down.Store(true)
+	c := newCluster(t).start(1)
+	f := c.front()
+	c.tokenizer = mortal{c.tokenizer, &down}
+	c.front()
+	await(t, "the peer to be known as down", f.peers.areDown)
+	down.Store(false)
+	await(t, "the peer to be known as serving", func() bool { return !f.peers.areDown() })
+}

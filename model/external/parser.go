@@ -106,7 +106,7 @@ func (p *parser) parse(tokens []model.Token) ([][]model.Delta, error) {
 		switch {
 		case losses >= maxLosses:
 			return nil, errEndsEngines
-		case !errors.Is(err, model.ErrEngineLost) || time.Since(began) > patience || m.lifetime.Err() != nil:
+		case !errors.Is(err, model.ErrEngineLost) || m.givesUp(time.Since(began), patience) || m.lifetime.Err() != nil:
 			if losses > 0 && errors.Is(err, model.ErrEngineLost) {
 				m.suspects.add(p.reply(), 0) // The resume may come here again.
 			}
@@ -118,6 +118,14 @@ func (p *parser) parse(tokens []model.Token) ([][]model.Delta, error) {
 			m.reviveSoon(&m.main)
 		}
 	}
+}
+
+// givesUp lets a stream outwait its patience while it has nowhere to move.
+func (m *Model) givesUp(waited, patience time.Duration) bool {
+	if waited > patience && waited <= startTimeout && m.asker.Stranded != nil {
+		return !m.asker.Stranded()
+	}
+	return waited > patience
 }
 
 // reply names the reply so far among the suspects.

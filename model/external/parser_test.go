@@ -209,3 +209,17 @@ func TestOneOutageFailsNoReply(t *testing.T) {
 	down.Store(true)
 	wantDelta(t, parser)
 }
+
+func TestAReplyWithNowhereToMoveWaitsForItsEngine(t *testing.T) {
+	var lostAt atomic.Int64
+	m, _ := openParsing(t, func(request byte, _ []byte) bool {
+		if request == 'P' {
+			lostAt.CompareAndSwap(0, time.Now().UnixNano())
+		}
+		return time.Since(time.Unix(0, lostAt.Load())) > 2500*time.Millisecond // so long does it take to start
+	})
+	stranded := m.For(t.Context(), model.Asker{Movable: true, Stranded: func() bool { return true }}).(model.Interpreter)
+	if _, err := must(stranded.NewParser([]model.Token{1}, "")).Parse([]model.Token{2}); err != nil {
+		t.Error(err)
+	}
+}
