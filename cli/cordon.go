@@ -145,8 +145,11 @@ func (c *uncordonCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if _, err := target.confirm(ctx, control.Question{Controls: controls}, io.Discard); err != nil {
+	if census, err = target.confirm(ctx, control.Question{Controls: controls}, io.Discard); err != nil {
 		return fmt.Errorf("the cordon of %s is lifted, but some gateway may still obey it: %w", place, err)
+	}
+	if slices.Contains(census.Newest.Cordons, place) {
+		return fmt.Errorf("%s has been cordoned again meanwhile", place)
 	}
 	fmt.Fprintf(stdout, "%s is uncordoned\n", place)
 	for _, other := range controls.Cordons {

@@ -4,7 +4,7 @@
 
 **Cause.** They were saved only with the view, every 2 s, in a file named after the members' addresses. That served only a guest's start, and the directory's first answer replaced it, even an empty one.
 
-**Fix.** The highest serial wins, wherever it comes from: the directory, the gateway's file, another gateway or a command. A gateway saves a change before it confirms it. A command also starts from the gateways' newest value, so a change just after a reset no longer replaces the earlier ones.
+**Fix.** The highest serial wins, wherever it comes from: the directory, the gateway's file, another gateway or a command. A gateway saves a change before it confirms it. A command also starts from the gateways' newest value.
 
 The file lists the gateways that saved it, by a digest of host, URL and key. One that finds a directory with no controls at all takes those that it saved at other addresses.
 

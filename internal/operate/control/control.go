@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/base/portion"
@@ -50,6 +49,8 @@ type Controls struct {
 	Shares map[string]float64 `json:"shares,omitempty"`
 	// Ranges says which conversations those are. Earlier releases stored none.
 	Ranges map[string]portion.Portion `json:"ranges,omitempty"`
+	// Earlier has the last serials that this value was made from, in rising order. An empty directory's is 0.
+	Earlier []int64 `json:"earlier,omitempty"`
 }
 
 // Cordoned reports whether some cordon covers a process.
@@ -120,7 +121,7 @@ func Update(ctx context.Context, store directory.ControlStore, known Controls, c
 		if err := change(&controls); err != nil {
 			return known, err
 		}
-		controls.Serial = max(controls.Serial+1, time.Now().UnixMilli())
+		controls.succeed()
 		value := controls.encode()
 		if len(value) > maxBytes {
 			return known, fmt.Errorf("cordons and shares would take over %d KiB: remove some first", maxBytes>>10)

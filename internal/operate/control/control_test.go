@@ -3,6 +3,7 @@ package control
 import (
 	"log/slog"
 	"reflect"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -44,7 +45,7 @@ func overwrite(t *testing.T, store *memory.Directory, value []byte) []byte {
 func TestTheFirstFormatOpens(t *testing.T) {
 	got, err := decode([]byte(`{"version":1,"serial":7,"cordons":[{"host":"a"},{"zone":"z"}],"shares":{"3f9a1c0e5b7d2468":2.5}}`))
 	must(t, err)
-	if want := (Controls{7, []Place{{Host: "a"}, {Zone: "z"}}, map[string]float64{"3f9a1c0e5b7d2468": 2.5}, nil}); !reflect.DeepEqual(got, want) {
+	if want := (Controls{7, []Place{{Host: "a"}, {Zone: "z"}}, map[string]float64{"3f9a1c0e5b7d2468": 2.5}, nil, nil}); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v", got)
 	}
 	if !got.Cordoned("a", "") || !got.Cordoned("b", "z") || got.Cordoned("z", "a") || got.Cordoned("", "") {
@@ -99,5 +100,23 @@ func TestAChangeJustAfterAResetKeepsTheEarlierOnes(t *testing.T) {
 	got, err := Update(t.Context(), memory.New(0), Controls{Serial: 7, Cordons: []Place{{Host: "a"}}}, cordon("b"))
 	if err != nil || !got.Cordoned("a", "") || !got.Cordoned("b", "") {
 		t.Errorf("got %v, %v", got.Cordons, err)
+	}
+}
+
+func TestChangesToAnEmptiedDirectoryAreAddedToTheEarlierOnes(t *testing.T) {
+	follower, store := Follower{Obey: func(Controls) {}, Logger: slog.New(slog.DiscardHandler)}, memory.New(0)
+	before := follower.Offer(Controls{Serial: 7, Cordons: []Place{{Host: "a"}}, Shares: map[string]float64{"v": 0}})
+	must(t, update(t, store, cordon("b")))
+	blind, err := Update(t.Context(), store, Controls{}, cordon("c"))
+	must(t, err)
+	joined := follower.Offer(blind)
+	if len(joined.Cordons) != 3 || len(joined.Shares) != 1 || joined.Serial <= blind.Serial {
+		t.Errorf("got %+v", joined)
+	}
+	lifted, err := Update(t.Context(), store, joined, func(c *Controls) error { c.Cordons = nil; return nil })
+	must(t, err)
+	late := Follower{Obey: follower.Obey, Logger: follower.Logger, newest: before}
+	if got := slices.Concat(follower.Offer(lifted).Cordons, late.Offer(lifted).Cordons); len(got) > 0 {
+		t.Errorf("%v came back", got)
 	}
 }

@@ -29,6 +29,7 @@ func (f *Follower) Offer(controls Controls) Controls {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if controls.Serial > f.newest.Serial {
+		controls = controls.over(f.newest)
 		f.Logger.Info("the cordons or shares have changed", "cordons", controls.Cordons, "shares", controls.Shares)
 		f.newest = controls
 		f.Obey(controls)

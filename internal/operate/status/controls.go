@@ -9,7 +9,7 @@ import (
 
 // Obey adds the operators' controls, and marks the processes that they cordon.
 func (r *Report) Obey(controls control.Controls) {
-	r.Controls = controls
+	r.Controls = control.Controls{Serial: controls.Serial, Cordons: controls.Cordons, Shares: controls.Shares}
 	for i, p := range r.Gateways { // a cordoned one tells the others that it is draining
 		if controls.Cordoned(p.Host, p.Zone) && p.State == Draining {
 			r.Gateways[i].State = Cordoned
