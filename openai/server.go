@@ -80,6 +80,7 @@ type Server struct {
 	errors          *statuses.Counts
 	arrivals        arrivals
 	targets         targets
+	peers           peers
 	tunnels         tunnels
 	writers         *writers
 	pause           pause
@@ -111,6 +112,7 @@ func NewServer(config Config) *Server {
 		intake:      newIntake(),
 		errors:      statuses.New(http.StatusBadRequest, http.StatusUnauthorized, http.StatusNotFound, http.StatusTooManyRequests, http.StatusServiceUnavailable),
 		targets:     targets{all: map[baton.OtherGateway]*target{}},
+		peers:       peers{gateway: config.Gateway},
 		writers:     startWriters(config.Gateway.NoteDeliveryWait),
 	}
 	s.pulses = newPulses(config.Gateway, s.readPulse, &s.arrivals)
@@ -125,6 +127,8 @@ func NewServer(config Config) *Server {
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	connlimit.Guard(s.http)
+	noteIdleness(s.http)
+	s.connections.replies.begin = config.Gateway.BeginReply
 	return s
 }
 
@@ -146,6 +150,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		return err
 	}
 	go s.followStages(serving)
+	go s.watchReaders(serving)
 	s.gateway.AcceptRelays(func() (net.Conn, error) { return s.tunnels.dial(listener.Addr()) })
 	go func() { _ = s.http.Serve(s.connections.limit(s.connections.sharing.streams, turns)) }() // until Shutdown
 	if err := s.http.Serve(s.connections.limit(listener, turns)); !errors.Is(err, http.ErrServerClosed) {
