@@ -200,6 +200,16 @@ func (l *Layout) Where(fits func(*Process) bool) []*Process {
 // Gateways returns a cell's, by name. The caller must not change the slice.
 func (l *Layout) Gateways(cell int) []*Process { return l.gateways[cell] }
 
+// Gateway returns a listed one, or nil.
+func (l *Layout) Gateway(instance uint64) *Process {
+	for _, gateways := range l.gateways {
+		if i := slices.IndexFunc(gateways, func(p *Process) bool { return p.Record.Instance == instance }); i >= 0 {
+			return gateways[i]
+		}
+	}
+	return nil
+}
+
 // StagesOn is how many a machine runs.
 func (l *Layout) StagesOn(host string) int { return len(l.onHost[host]) }
 

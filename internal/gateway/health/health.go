@@ -164,9 +164,10 @@ type Detector struct {
 	candidatesAt      clock.Time // see pollCandidates
 	wantsCandidates   bool
 	dialedAt          clock.Time // see redial
-	foundLostAt       clock.Time // see Overdue
 	probedAt          clock.Time // see watchProbations
 	strain            strain
+	meeting           meeting
+	queueing          time.Duration // at the latest call of Queueing
 	// These ration all that lateness makes the gateway send. wanted is for grantPolls.
 	polls, candidatePolls, questions, redials budget.Budget
 
@@ -237,6 +238,7 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	h.permit, h.answerTime = d.choosePermit(h)
 	d.noteStrain(h, now)
 	d.noteLinks(h, now)
+	d.noteMeeting(h, now)
 	h.HeardAt, h.domain.heardAt, h.domain.lastHeard = now, now, h
 	d.noteContact(&d.anyone, now)
 	if h.domain != d.own {
@@ -331,7 +333,7 @@ func (d *Detector) HasPeer(h *Holder) bool {
 // Queueing is how long round trips wait on most of the gateway's busy links. Only if unloaded may a
 // link's quickest round trip become longer.
 func (d *Detector) Queueing(unloaded bool) time.Duration {
-	queueing, _ := d.median(d.holders, func(h *Holder) (time.Duration, bool) {
+	d.queueing, _ = d.median(d.holders, func(h *Holder) (time.Duration, bool) {
 		s := h.Link.Session()
 		if h.Link.Running() == 0 || !s.Greeted() {
 			return 0, false
@@ -341,7 +343,7 @@ func (d *Detector) Queueing(unloaded bool) time.Duration {
 		}
 		return s.Queueing() + s.Quickest() - h.quickest, true
 	})
-	return queueing
+	return d.queueing
 }
 
 // median returns the middle figure of the holders that have one.

@@ -143,7 +143,7 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 		h.noteLoss(now)
 	}
 	h.Revoke, h.likelyLost = d.timedOut(h, now), d.likelyLost(h, now)
-	d.noteRevoke(h, now)
+	h.lapsed = h.lapsed && !h.Revoke
 	if h.inquiry.suspect == h {
 		h.inquiry.concluded = h.inquiry.concluded || h.Revoke
 		d.inquire(h, now)
@@ -157,10 +157,10 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 func (d *Detector) timedOut(h *Holder, now clock.Time) bool {
 	// Silence means nothing while the gateway has no lease to speak under.
 	leased := d.links.LeasedFor(now)
-	if h.unanswered < d.answerTime(h) || min(h.Link.Silence(now), leased) < d.timeout(h) {
+	if h.unanswered < d.answerTime(h) || min(h.Link.Silence(now), leased) < d.timeout(h) || d.mayAwaitGateway(h, now) {
 		return false
 	}
-	lost := d.unreached(h, now) || min(d.cutFor(h, now), leased) >= d.strain.stretch(cutTime)
+	lost := d.unreached(h, now) || min(d.cutFor(h, now), leased) >= max(d.strain.stretch(cutTime), handshakeTrips*d.queueing)
 	return lost && (h.Link.Running() == 0 || d.HasPeer(h))
 }
 

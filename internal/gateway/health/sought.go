@@ -2,7 +2,6 @@ package health
 
 import (
 	"fernhollow.example/baton/endpoint/link"
-	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // This file says how long a resume waits for a holder that may have its state: until that would lose running work.
@@ -10,16 +9,6 @@ import (
 
 // GivenUp reports whether the holder has gone, or has lost its work for its silence and not been heard since.
 func (h *Holder) GivenUp() bool { return h.Verdict == Gone || h.down && !h.lapsed }
-
-// Overdue reports whether a holder has had its time to answer, and no recent cut of the gateway may be the cause.
-// Witnesses that have found another holder lost at about that time show that too.
-func (d *Detector) Overdue(h *Holder) bool {
-	if h.unanswered < d.answerTime(h) {
-		return false
-	}
-	foundLoss := d.foundLostAt > 0 && d.foundLostAt > h.suspectedAt-cutTime
-	return foundLoss || d.inContactFor(d.witnesses(h), 0, d.judgedAt) >= cutTime
-}
 
 // Seek takes whether a resume waits for the holder's answer. If one did at the last call too, the holder is polled.
 func (h *Holder) Seek(sought bool) {
@@ -46,11 +35,4 @@ func (h *Holder) dialed() bool { return h.Link.Session() != nil && !h.Link.Sessi
 // noteLapse is for the end of a session. One that merely lapsed, as in a long cut of the gateway, says nothing of the holder.
 func (h *Holder) noteLapse(why link.Reason) {
 	h.lapsed = why == link.Forgotten || why == link.Abandoned && !h.GivenUp()
-}
-
-func (d *Detector) noteRevoke(h *Holder, now clock.Time) {
-	h.lapsed = h.lapsed && !h.Revoke
-	if h.Revoke && h.inquiry.finding() == link.Unreached {
-		d.foundLostAt = now
-	}
 }

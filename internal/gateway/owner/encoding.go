@@ -23,6 +23,7 @@ func (r *Request) Fields(c *codec.Codec) {
 	c.Count(&r.NoteBytes)
 	c.String(&r.Client)
 	c.Float(&r.Weight)
+	c.Span(&r.Waited)
 	r.Tier.Fields(c)
 	r.Earlier.Fields(c)
 	wire.KeyFields(c, (*wire.Key)(&r.Tag))
@@ -47,3 +48,8 @@ func (o *Owner) Series() uint32 { return uint32(o.lastID >> seriesShift) }
 
 // Series is that of the generation's owner.
 func (w Whereabouts) Series() uint32 { return uint32(w.Generation >> seriesShift) }
+
+// InSeries is for a try that may have started, and of which only the owner is known. Holders find its state by its tag.
+func InSeries(series uint32) Whereabouts {
+	return Whereabouts{Generation: uint64(series)<<seriesShift | 1}
+}

@@ -68,6 +68,8 @@ type Request struct {
 	Contested bool
 	// Overflow means that another cell had no room for it. It may use only room to spare.
 	Overflow bool
+	// Waited is how long it has made no progress, if another gateway of its stream has been lost.
+	Waited time.Duration
 	// Earlier says where state may still be held. It may be zero.
 	Earlier Whereabouts
 	// Names is filled in by [NameRequest].
@@ -95,6 +97,11 @@ type Whereabouts struct {
 	Build uint32
 	// Makers are the holders that its tokens may rest on, beside those that run it.
 	Makers wire.Makers
+}
+
+// NamesHolders is false if no state is known of.
+func (w Whereabouts) NamesHolders() bool {
+	return w.Generation != 0 && slices.ContainsFunc(w.Holders, func(bits uint32) bool { return bits != 0 })
 }
 
 // Allows reports whether a holder may go on with an answer that was begun here.
@@ -244,7 +251,7 @@ func (g *Generation) MayAdoptOnceLost(stage int) bool {
 // Accept makes a generation, which waits for Launch. It is likely to reach expected positions.
 func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time) *Generation {
 	g := &Generation{
-		index: len(o.generations), sink: sink, history: o.historyPool.NewArray(), progressAt: now,
+		index: len(o.generations), sink: sink, history: o.historyPool.NewArray(), progressAt: now - request.Waited,
 		positions: len(request.Prompt) + request.MaxTokens, expected: expected, born: o.config.ClockStart + now - headStart(request.Tier),
 		slots: make([]slot, o.config.Spec.Stages), prompt: len(request.Prompt), sampling: request.Sampling,
 		ignoreEndOfText: request.IgnoreEndOfText, resumable: request.Resumable, resumed: request.Resumed,
@@ -312,8 +319,8 @@ func (o *Owner) endStalled(now clock.Time) {
 	}
 	o.stallsCheckedAt = now
 	for _, g := range slices.Backward(o.generations) { // the last takes the place of one that ends
-		if now-g.progressAt > g.patience() {
-			o.end(g, g.stall(), false, now)
+		if patience, stall := Patience(g.tier); now-g.progressAt > patience {
+			o.end(g, stall, false, now)
 		}
 	}
 }

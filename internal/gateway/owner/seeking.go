@@ -93,9 +93,6 @@ func (o *Owner) dropRelaunched() {
 	o.relaunching = slices.DeleteFunc(o.relaunching, func(g *Generation) bool { return g.Routed() || g.Ended() })
 }
 
-// PassOver records that searches go on without a holder, though it keeps its work.
-func (o *Owner) PassOver(p *Peer, now clock.Time) { o.noteEvicted(p, true, now) }
-
 // noteEvicted records when a resume may do without a holder.
 func (o *Owner) noteEvicted(p *Peer, evicted bool, now clock.Time) {
 	kind := record.Regained

@@ -29,18 +29,11 @@ func headStart(tier wire.Tier) time.Duration {
 	return 0
 }
 
-// patience is how long the generation may make no progress. It leaves time to notice, also by a slow clock.
-func (g *Generation) patience() time.Duration {
-	if g.tier == wire.Batch {
-		return wire.BatchPatience * 99 / 100
+// Patience is how long a generation may make no progress, and its ending after that.
+// It leaves time to notice, also by a slow clock.
+func Patience(tier wire.Tier) (time.Duration, error) {
+	if tier == wire.Batch {
+		return wire.BatchPatience * 99 / 100, ErrBatchStalled
 	}
-	return progressLimit
-}
-
-// stall is its ending after that.
-func (g *Generation) stall() error {
-	if g.tier == wire.Batch {
-		return ErrBatchStalled
-	}
-	return ErrStalled
+	return progressLimit, ErrStalled
 }

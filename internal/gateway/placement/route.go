@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/health"
@@ -102,6 +103,15 @@ func (f *Fleet) most(stage int, request *Request) int64 {
 func (f *Fleet) outgrows(h *Holder, request *Request) bool {
 	most := f.most(h.Stage, request)
 	return most > h.Report.Memory && (!request.Accepted || !CanHold(h, most))
+}
+
+// TooLarge reports whether, at some stage, a request outgrows every holder that answers.
+func (f *Fleet) TooLarge(request *Request) bool {
+	answers := func(h *Holder) bool { return h.Verdict <= health.Suspect && !h.Leaving }
+	fits := func(h *Holder) bool { return answers(h) && !f.outgrows(h, request) }
+	return slices.ContainsFunc(f.columns, func(column []*Holder) bool {
+		return !slices.ContainsFunc(column, fits) && slices.ContainsFunc(column, answers)
+	})
 }
 
 // Bytes is the memory that a request is expected to take at a stage.

@@ -15,8 +15,8 @@ import (
 const (
 	// resumeTries is how many gateways of its state's cell a resume tries. This one then reaches for the state itself.
 	resumeTries = 3
-	// A stream that has lost its back, and whose client cannot resume, tries every retryEvery for up to retryTime.
-	retryEvery, retryTime = 100 * time.Millisecond, 28 * time.Second
+	// A stream that finds no gateway tries every retryEvery.
+	retryEvery = 100 * time.Millisecond
 )
 
 // choice is a gateway to try. With no back, it is this one.
@@ -29,55 +29,89 @@ type choice struct {
 // Offer finds a request its cell, and later tells the client the outcome. It returns nil if there is
 // nobody to ask, and the caller is to start the request here.
 func (r *Relay) Offer(request *owner.Request, client Client, now clock.Time) *Stream {
-	if len(r.cell.Contacts()) < 2 {
+	if len(r.cell.Contacts()) < 2 || r.cell.CutOff(now) {
 		return nil
 	}
-	s := &Stream{relay: r, client: client, request: *request}
+	s := &Stream{relay: r, client: client, request: *request, progressAt: now}
 	s.request.Seen, s.hasCursor = slices.Clone(request.Seen), request.HasCursor()
-	if s.askAround(now); len(s.awaited) == 0 {
+	if !s.askAround(now) {
 		s.close()
 		return nil
 	}
 	return s
 }
 
-// askAround asks one gateway in each cell that may be best. A resume's is known, but it must not go to a frozen gateway.
-func (s *Stream) askAround(now clock.Time) {
+// askAround asks one gateway in each cell that may be best, and reports whether the stream now waits.
+func (s *Stream) askAround(now clock.Time) bool {
 	r := s.relay
 	s.wait(clock.Never)
-	if !r.links.Leased(now) {
-		return
-	}
 	if s.isResume() {
-		if cell, known := r.cell.CellOf(s.request.Earlier); known && len(s.tried) < resumeTries {
-			s.askOne(r.pick(r.cell.Contacts()[cell], s.tried), &ask{}, now)
-		}
-		return
+		return s.askForState(now)
 	}
-	if !r.asks.Take(now) {
-		return
+	s.tooLarge = r.cell.TooLarge(&s.request)
+	if !r.links.Leased(now) || !r.asks.Take(now) {
+		return false
 	}
 	question := &ask{s.request.Names.Request, r.cell.Hints(&s.request)}
 	s.own, s.waitUntil = r.cell.Bid(question.request, question.hints, now), now+r.BidTime
+	if s.tooLarge {
+		s.waitUntil = clock.Never
+	}
 	for _, gateways := range r.cell.Contacts() {
 		switch b := r.pick(gateways, s.tried); {
 		case b == nil:
-		case b.isPrompt(r.BidTime, now):
+		case s.tooLarge || b.isPrompt(r.BidTime, now):
 			s.askOne(b, question, now)
 		case len(b.owed) == 0: // to see whether it has caught up
 			r.ask(b, 0, &ask{}, now)
 		}
 	}
+	return len(s.awaited) > 0
+}
+
+// askForState is askAround for a resume. Its cell is known, but it must not go to a frozen gateway.
+func (s *Stream) askForState(now clock.Time) bool {
+	r := s.relay
+	cell, known := r.cell.CellOf(s.request.Earlier)
+	if !known {
+		return false
+	}
+	contacts := r.cell.Contacts()[cell]
+	if r.find(contacts, func(b *back) bool { return !b.lost }) == nil {
+		return false
+	}
+	leased := r.links.Leased(now)
+	if b := r.pick(contacts, s.tried); b != nil && leased && len(s.tried) < resumeTries {
+		s.askOne(b, &ask{}, now)
+		return true
+	}
+	// Dialing that cell's stages would make a late gateway later still, and cures no gateway there that is only late.
+	awaited := r.find(contacts, func(b *back) bool { return b.silent && !b.lost })
+	switch {
+	case leased && awaited == nil && trips*r.cell.Lateness() < answerTime:
+		return false
+	case s.refusal != nil && !s.request.Resumed:
+		s.finish(s.refusal, false)
+	default:
+		s.pause(now)
+	}
+	return true
 }
 
 func (s *Stream) askOne(b *back, question *ask, now clock.Time) {
-	if b != nil {
-		s.awaited = append(s.awaited, b)
-		s.relay.ask(b, s.number, question, now)
-	}
+	s.awaited = append(s.awaited, b)
+	s.relay.ask(b, s.number, question, now)
 }
 
 func (s *Stream) isResume() bool { return s.request.Earlier.Generation != 0 }
+
+// presumeStarted makes a resume of a request that a back was sent. Only a refusal shows that nothing ran.
+func (s *Stream) presumeStarted() {
+	if s.back != nil && !s.isResume() {
+		s.request.Earlier = s.back.trail
+		s.accept()
+	}
+}
 
 // wait gives the stream a new number, so that it hears nothing more of its earlier tries.
 func (s *Stream) wait(until clock.Time) {
@@ -114,14 +148,7 @@ func (r *Relay) tendWaiting(now clock.Time) {
 
 // restart looks for a gateway again. A stream that has been accepted goes on as a resume.
 func (s *Stream) restart(now clock.Time) {
-	if s.lostAt == 0 {
-		s.lostAt = now
-	}
-	if s.accepted && now-s.lostAt > retryTime {
-		s.finish(owner.ErrStalled, false)
-		return
-	}
-	if s.askAround(now); len(s.awaited) == 0 {
+	if !s.askAround(now) {
 		s.choose(now)
 	}
 }
@@ -155,7 +182,7 @@ func (s *Stream) lose(b *back, now clock.Time) {
 
 func (s *Stream) choose(now clock.Time) {
 	s.awaited, s.waitUntil = nil, clock.Never
-	if s.isResume() {
+	if s.isResume() || s.tooLarge && !slices.ContainsFunc(s.choices, func(c choice) bool { return c.Suspect }) {
 		s.choices = append(s.choices, choice{})
 	} else {
 		s.choices = rank(s.own, s.choices, s.number)
@@ -195,13 +222,16 @@ func rank(own Bid, bids []choice, turn uint64) []choice {
 // tryNext goes through the choices until one has the request, or is thinking about it.
 func (s *Stream) tryNext(now clock.Time) {
 	s.leaveBack()
+	if s.accepted {
+		s.request.Waited = now - s.progressAt
+	}
 	for len(s.choices) > 0 {
 		s.chosen, s.choices = s.choices[0], s.choices[1:]
 		if s.chosen.back != nil {
 			if s.sendTo(s.chosen.back, now) {
 				return
 			}
-		} else if s.refusal = s.client.StartHere(&s.request, now); !errors.Is(s.refusal, placement.ErrOverloaded) {
+		} else if s.noteAnswer(s.client.StartHere(&s.request, now)); !errors.Is(s.refusal, placement.ErrOverloaded) {
 			break
 		}
 	}
@@ -212,7 +242,7 @@ func (s *Stream) sendTo(b *back, now clock.Time) bool {
 	if b.link == nil || b.silent {
 		return false
 	}
-	m := &run{request: s.request, until: b.link.Translate(now + b.patience())}
+	m := &run{request: s.request, until: b.link.Translate(now + time.Duration(float64(b.patience())*s.relay.stretch()))}
 	m.request.Resumable, m.request.Overflow = true, s.chosen.overflow
 	if !s.relay.coder.send(b.link, s.number, m) {
 		return false
@@ -227,7 +257,15 @@ func (s *Stream) refusedBy(b *back, err error, now clock.Time) {
 	if isVerdict(err) || s.chosen.Suspect && errors.Is(err, placement.ErrOverloaded) {
 		s.conclude(err, now)
 	} else {
+		s.noteAnswer(err)
 		s.lose(b, now)
+	}
+}
+
+// noteAnswer keeps the latest refusal. But a request that fits some cell, if only later, is not too large.
+func (s *Stream) noteAnswer(err error) {
+	if s.refusal == nil || !errors.Is(err, placement.ErrTooLarge) {
+		s.refusal = err
 	}
 }
 

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/model"
 )
@@ -19,7 +19,7 @@ import (
 // them beyond a cut, and a stream may go on beside its resume for at most 2 s.
 const frontSilence = 1800 * time.Millisecond
 
-var errDeclined = errors.New("the gateway is draining, or got the request too late")
+var errDeclined = &placement.OverloadedError{Cause: "the gateways of its cell are late or draining", RetryAfter: time.Second}
 
 // front is another gateway, while this one runs generations for it.
 type front struct {
@@ -37,6 +37,7 @@ type guest struct {
 	number     uint64
 	generation *owner.Generation
 	leaving    bool
+	toldAt     clock.Time // the latest progress that the front knows of
 }
 
 // SetDraining says whether the generations of other gateways are to be handed back to them, and no more taken.
@@ -84,7 +85,7 @@ func (r *Relay) host(s *link.Session, number uint64, m *run, now clock.Time) (er
 		f = &front{relay: r, link: s, guests: map[uint64]*guest{}}
 		s.User, r.fronts = f, append(r.fronts, f)
 	}
-	g := &guest{front: f, number: number}
+	g := &guest{front: f, number: number, toldAt: now}
 	if g.generation, err = r.cell.Host(&m.request, g, now); err == nil {
 		f.guests[number], g.generation.Relayed = g, true
 		g.send(&accepted{})
@@ -140,7 +141,8 @@ func (g *guest) Preempted(preemption owner.Preemption)                 { g.send(
 func (g *guest) Reused(positions, found int)                           { g.send(&reused{positions, found}) }
 func (*guest) Prefetch()                                               {}
 
-func (g *guest) Token(t model.Token, note []byte, _ clock.Time) {
+func (g *guest) Token(t model.Token, note []byte, now clock.Time) {
+	g.toldAt = now
 	m := &g.front.relay.coder.token
 	*m = token{t, string(note)}
 	g.send(m)

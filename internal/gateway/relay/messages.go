@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"time"
+
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/gateway/owner"
@@ -37,6 +39,7 @@ const (
 	kindMoved
 	kindPreempted
 	kindEnded
+	kindProgressed
 )
 
 // ask describes a request. With no stream's number it is a heartbeat.
@@ -82,6 +85,9 @@ type token struct {
 	note  string
 }
 
+// progressed tells of progress that brought no token.
+type progressed struct{ ago time.Duration }
+
 type moved owner.Move
 
 type preempted owner.Preemption
@@ -103,6 +109,9 @@ func (*token) kind() uint8     { return kindToken }
 func (*moved) kind() uint8     { return kindMoved }
 func (*preempted) kind() uint8 { return kindPreempted }
 func (*ended) kind() uint8     { return kindEnded }
+
+func (*progressed) kind() uint8             { return kindProgressed }
+func (m *progressed) fields(c *codec.Codec) { c.Span(&m.ago) }
 
 func (m *ask) fields(c *codec.Codec) {
 	wire.KeyFields(c, &m.request)
@@ -189,7 +198,7 @@ var makers = [...]func() message{
 	kindBid: func() message { return new(Bid) }, kindAccepted: func() message { return new(accepted) },
 	kindRouted: func() message { return new(routed) }, kindReused: func() message { return new(reused) },
 	kindMoved: func() message { return new(moved) }, kindPreempted: func() message { return new(preempted) },
-	kindEnded: func() message { return new(ended) },
+	kindEnded: func() message { return new(ended) }, kindProgressed: func() message { return new(progressed) },
 }
 
 // decode returns a message that is valid until the next call.

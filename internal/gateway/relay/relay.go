@@ -29,6 +29,16 @@ type Cell interface {
 	Contacts() [][]link.Peer
 	// CellOf returns the cell that has a resume's state.
 	CellOf(where owner.Whereabouts) (cell int, known bool)
+	// Colleagues returns the contacts that could take a gateway's streams over. It may be one of them.
+	Colleagues(gateway link.Peer) (contacts []link.Peer, listed bool)
+	// Trail leads to whatever a contact may have launched.
+	Trail(contact link.Peer) owner.Whereabouts
+	// Lateness is how long a healthy process's answer may now wait, for this gateway or for a core.
+	Lateness() time.Duration
+	// CutOff reports whether the gateway refuses all work, since it does not reach the cluster.
+	CutOff(now clock.Time) bool
+	// TooLarge reports whether the request needs more memory than this cell's stages have.
+	TooLarge(r *owner.Request) bool
 	// Hints picks the prefixes of a prompt that a cell may have heard of, shortest first.
 	Hints(r *owner.Request) []uint64
 	Bid(request wire.Key, hints []uint64, now clock.Time) Bid
@@ -66,7 +76,7 @@ type Relay struct {
 	fronts   []*front
 	draining bool
 
-	lookedAt, prunedAt clock.Time
+	lookedAt, roundAt clock.Time
 }
 
 // New returns a relay, which does nothing until Start.
@@ -84,6 +94,7 @@ func (r *Relay) Stop(now clock.Time) {
 	}
 	r.backs = nil
 	for _, s := range r.Streams() {
+		s.presumeStarted()
 		s.pause(now)
 	}
 }
@@ -112,10 +123,11 @@ func (r *Relay) Message(s *link.Session, bytes []byte, now clock.Time) error {
 }
 
 // Closed takes the end of any session.
-func (r *Relay) Closed(s *link.Session, now clock.Time) {
+func (r *Relay) Closed(s *link.Session, why link.Reason, now clock.Time) {
 	switch peer := s.User.(type) {
 	case *back:
-		r.loseBack(peer, now)
+		peer.lost = peer.lost || why == link.Refused
+		r.hangUp(peer, now)
 	case *front:
 		r.loseFront(peer, now)
 	}
@@ -130,7 +142,12 @@ func (r *Relay) Tick(now clock.Time) {
 	r.lookedAt = now
 	r.watchBacks(min(passed, 2*lookEvery), now) // of a longer gap, this process was idle or frozen for most
 	r.watchFronts(passed, now)
-	r.prune(now)
+	if now-r.roundAt >= owner.RoundTime {
+		r.roundAt = now
+		r.prune(now)
+		r.tellProgress(now)
+		r.endStuck(now)
+	}
 	r.tendWaiting(now)
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/gateway/owner"
@@ -28,7 +29,9 @@ type Stream struct {
 	request owner.Request // as it would be resumed
 	number  uint64        // 0 once the stream is over
 
-	hasCursor bool // so its client may have resumed it elsewhere
+	hasCursor  bool // so its client may have resumed it elsewhere
+	progressAt clock.Time
+	adrift     time.Duration // see adriftTime
 
 	back     *back
 	running  bool // the back has accepted it
@@ -38,14 +41,13 @@ type Stream struct {
 	// The search for a gateway. choices has the bids until they are ranked.
 	awaited   []*back
 	own       Bid
+	tooLarge  bool // for this cell
 	choices   []choice
 	chosen    choice
-	refusal   error // this gateway's
+	refusal   error // the latest
 	waitUntil clock.Time
-	queued    bool // it is in Relay.waiting
-	// Since lostAt, and with no token, it has been failed by the gateways in tried.
-	lostAt clock.Time
-	tried  []*back
+	queued    bool    // it is in Relay.waiting
+	tried     []*back // have failed it since its last progress
 }
 
 // Live is the number of streams.
@@ -86,25 +88,29 @@ func (s *Stream) hear(m message, now clock.Time) error {
 		s.hearEnd(end.outcome.err(), end.endOfText, now)
 		return nil
 	}
-	if !s.running { // the first route may come before the word
+	if m, ok := m.(*routed); ok { // the first may come before the word, and the first cursor needs it
+		s.request.Earlier = m.where
+		s.client.Routed(m.where, m.route)
+	}
+	if !s.running {
 		s.running = true
 		s.countRelay()
 		s.accept()
 	}
 	switch m := m.(type) {
 	case *token:
-		s.request.Seen, s.lostAt, s.tried = append(s.request.Seen, m.token), 0, nil
+		s.request.Seen = append(s.request.Seen, m.token)
+		s.noteProgress(now)
 		s.client.Token(m.token, []byte(m.note), now)
-	case *routed:
-		s.request.Earlier = m.where
-		s.client.Routed(m.where, m.route)
+	case *progressed:
+		s.noteProgress(now - m.ago)
 	case *reused:
 		s.client.Reused(m.positions, m.found)
 	case *moved:
 		s.client.Moved(owner.Move(*m))
 	case *preempted:
 		s.client.Preempted(owner.Preemption(*m))
-	case *accepted:
+	case *accepted, *routed:
 	default:
 		return codec.ErrMalformed
 	}

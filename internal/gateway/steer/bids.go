@@ -93,6 +93,26 @@ func (s cell) CellOf(where owner.Whereabouts) (int, bool) {
 	return 0, false
 }
 
+func (s cell) Colleagues(gateway link.Peer) (contacts []link.Peer, listed bool) {
+	p := s.scope.Gateway(gateway.Instance)
+	if p == nil {
+		return nil, false
+	}
+	return s.contacts[s.serverOf(p.Cell())], true
+}
+
+func (s cell) Trail(gateway link.Peer) owner.Whereabouts {
+	return owner.InSeries(s.scope.Gateway(gateway.Instance).Info.Series)
+}
+
+func (s cell) Lateness() time.Duration { return s.health.Lateness() }
+
+func (s cell) CutOff(now clock.Time) bool { return !s.health.ExpectsLease(now) || s.sendsAway() }
+
+func (s cell) TooLarge(r *owner.Request) bool {
+	return s.fleet.TooLarge(&placement.Request{Positions: len(r.Prompt) + r.MaxTokens, Extras: r.Extras()})
+}
+
 func (s cell) Hints(r *owner.Request) (hints []uint64) {
 	size := wire.ChunkPositions(s.config.Spec)
 	keys := r.Names.Chunks[:min(len(r.Names.Chunks), (len(r.Prompt)+len(r.Seen)-1)/size)]
@@ -150,7 +170,7 @@ func (s *Gateway) Message(session *link.Session, bytes []byte, now clock.Time) e
 // Closed implements link.Handler.
 func (s *Gateway) Closed(session *link.Session, why link.Reason, now clock.Time) {
 	s.Owner.Closed(session, why, now)
-	s.Relay.Closed(session, now)
+	s.Relay.Closed(session, why, now)
 }
 
 // Stop ends the instance. See owner.Owner.Stop.

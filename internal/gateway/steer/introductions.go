@@ -119,7 +119,8 @@ func (s *Gateway) takeIntroductions(teller *listing, m *wire.Introductions, now 
 	v, i := &s.view, &s.introductions
 	before := len(i.hearsay)
 	for _, stage := range m.Stages {
-		if !s.isNews(stage.Epoch, now) || v.byInstance[stage.Instance] != nil || len(i.hearsay) == maxRemembered {
+		news := wire.Ungranted(stage.Epoch) || s.isNews(stage.Epoch, now) // another gateway may lack the directory
+		if !news || v.byInstance[stage.Instance] != nil || len(i.hearsay) == maxRemembered {
 			continue
 		}
 		record := directory.Record{Name: stage.Name, Epoch: stage.Epoch, Address: stage.Address, Instance: stage.Instance, Meta: []byte(stage.Meta)}

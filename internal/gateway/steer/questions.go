@@ -35,10 +35,9 @@ type questions struct {
 type stageQuestions struct {
 	list       []*question // in order
 	last, sent uint64
-	due        bool // some holder has not had them all
-	waited     bool // some search did, at the last look
-	// All holders have answered up to byAll, or have been given up. For byPrompt they may also be overdue.
-	byAll, byPrompt uint64
+	due        bool   // some holder has not had them all
+	waited     bool   // some search did, at the last look
+	answered   uint64 // by all holders that have not been given up
 }
 
 func mayAnswer(h *health.Holder) bool { return !h.GivenUp() && !h.Link.Revoked() }
@@ -64,13 +63,10 @@ func (pending *search) withdraw() {
 	clear(pending.asked)
 }
 
-// awaitsAnswers waits for suspects too, since any holder may have got furthest. But a verdict can take seconds,
-// so one that is overdue holds up only the searches that miss something.
+// awaitsAnswers waits for every holder's answer or verdict. One that has results cannot tell whether an heir has more.
 func (s *Gateway) awaitsAnswers(pending *search) bool {
 	for stage, own := range pending.asked {
-		switch q := &s.questions.stages[stage]; {
-		case own == nil || own.number <= q.byAll:
-		case own.number > q.byPrompt || !s.accountsFor(pending, stage):
+		if own != nil && (own.number > s.questions.stages[stage].answered || s.missesGuest(pending.generation, stage)) {
 			return true
 		}
 	}
@@ -117,32 +113,38 @@ func (s *Gateway) askHolders(stage int, now clock.Time) {
 	}
 }
 
+// tellResumes has a new holder refuse the older streams of recent resumes, as those do that their searches asked.
+func (s *Gateway) tellResumes(p *owner.Peer, now clock.Time) {
+	resumes := slices.DeleteFunc(s.Generations(), func(g *owner.Generation) bool {
+		olderMayLast, _ := owner.Patience(g.Tier())
+		return g.Rank() == 0 || !g.Routed() || g.Asking() || now-planOf(g).launchedAt > olderMayLast
+	})
+	for some := range slices.Chunk(resumes, wire.MaxQuestions) {
+		s.Locate(some, p, 0, s.introductions.viewed, now)
+	}
+}
+
 // countAnswers sees how far a stage's holders have answered, and has the searches go on that waited for that.
 func (s *Gateway) countAnswers(stage int) {
 	q := &s.questions.stages[stage]
 	if len(q.list) == 0 {
 		return
 	}
-	before := q.byPrompt
-	q.byAll, q.byPrompt = q.sent, q.sent
+	before := q.answered
+	q.answered = q.sent
 	for _, h := range s.fleet.Column(stage) {
 		if h.GivenUp() {
 			continue
 		}
 		l := listingOf(peerOf(h))
 		q.due = q.due || mayAnswer(h) && l.asked < q.list[len(q.list)-1].number
-		q.byAll = min(q.byAll, l.answered)
-		if !s.health.Overdue(h) || l.expected(s.tickedAt) {
-			q.byPrompt = min(q.byPrompt, l.answered)
-		} else {
-			s.PassOver(&l.peer, s.tickedAt)
-		}
+		q.answered = min(q.answered, l.answered)
 	}
-	if q.byPrompt <= before {
+	if q.answered <= before {
 		return
 	}
 	for _, one := range q.list {
-		news := one.number > before && one.number <= q.byPrompt
+		news := one.number > before && one.number <= q.answered
 		if news && one.search != nil && !s.awaitsAnswers(one.search) {
 			s.noteChange(one.search.generation)
 		}

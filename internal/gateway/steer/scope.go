@@ -77,7 +77,7 @@ func (s *Gateway) Deal() uint32 { return s.scope.Deal() }
 // serverOf returns the cell whose gateways serve a cell's stages: the first from that one on that has any.
 // It needs no directory to see that gateways are lost, since the relay hears their silence.
 func (s *Gateway) serverOf(cell int) int {
-	serves := func(p *cells.Process) bool { return !p.Info.Draining && !s.Relay.Silent(p.Record.Instance) }
+	serves := func(p *cells.Process) bool { return !p.Info.Draining && !s.Relay.Lost(p.Record.Instance) }
 	for cell != s.scope.home() && !slices.ContainsFunc(s.scope.Gateways(cell), serves) {
 		cell = (cell + 1) % s.scope.Count()
 	}
@@ -97,22 +97,36 @@ func (s *Gateway) servedCells() []bool {
 }
 
 // seemsHealthy gives the benefit of the doubt. A gateway that is late itself must not go on to dial its neighbours.
-func (l *listing) seemsHealthy(now clock.Time) bool {
+func (l *listing) seemsHealthy(gatewayIsLate bool, now clock.Time) bool {
 	switch {
 	case l.Foreign, l.Leaving, l.Verdict == health.Gone:
 		return false
 	case l.Verdict == health.Suspect:
 		return !l.LikelyLost() && !l.peer.Revoked()
+	case l.Verdict == health.Unreachable && !l.GivenUp():
+		return gatewayIsLate || l.HeardAt == 0 && l.peer.Silence(now) < FirstAnswerTime
 	}
 	return l.Verdict <= health.Draining || now-l.listedAt < FirstAnswerTime
+}
+
+// isLate also knows a lateness that has yet to be measured: frames arrive, and yet no holder answers in time.
+func (s *Gateway) isLate(now clock.Time) bool {
+	prompt, heard := false, false
+	for _, l := range s.view.listed {
+		session := l.peer.Session()
+		prompt = prompt || l.Verdict < health.Suspect
+		heard = heard || session != nil && session.Greeted() && session.HeardSince(now-FirstAnswerTime)
+	}
+	return heard && !prompt || !s.links.Leased(now) || s.health.Lateness() > maxQueueing
 }
 
 // lenders is what scope.borrowed should be. It rises by one cell at a time, whose holders then get time to answer.
 func (s *Gateway) lenders(now clock.Time) []int {
 	c := &s.scope
 	distances := make([][]int, len(c.borrowed)) // of the healthy holders
+	late := s.isLate(now)
 	for _, l := range s.view.listed {
-		if !l.seemsHealthy(now) {
+		if !l.seemsHealthy(late, now) {
 			continue
 		}
 		distance := c.distance(l.process.Cell())
@@ -204,7 +218,7 @@ func (s *Gateway) listWanted(now clock.Time) {
 // has moved it since, to a holder of that owner's cell.
 func (s *Gateway) visit(where owner.Whereabouts, now clock.Time) {
 	c := &s.scope
-	if where.Generation == 0 || c.Count() == 1 {
+	if where.Generation == 0 || c.Count() == 1 || (cell{s}).CutOff(now) {
 		return
 	}
 	var sought []int

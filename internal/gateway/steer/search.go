@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -16,6 +17,9 @@ import (
 
 // NewsPatience is how long a stage keeps the state that is sought.
 const NewsPatience = 5 * time.Second
+
+// guestPatience is for invitations, and leaves time for a rebuild.
+const guestPatience = 3 * time.Second
 
 // search is the questions of one generation, on one route.
 type search struct {
@@ -90,17 +94,14 @@ func (pending *search) knowsResults(stage int) bool {
 	return g.Routed() && asked != nil && listingOf(g.Current(stage).Peer()).answered >= asked.number
 }
 
-// accountsFor reports whether a stage's running binding has been found, or else its holder has failed and its standby has answered.
-func (s *Gateway) accountsFor(pending *search, stage int) bool {
-	g := pending.generation
-	if best := pending.best[stage]; !g.Seeks(stage) || best.Length > 0 && best.Role == wire.Current {
-		return true
-	}
-	holder, standby := s.earlierHolders(g.Earlier(), stage)
-	if holder == nil || holder.Leaving || !holder.GivenUp() {
+// missesGuest reports whether a signed cursor names a holder that invitations may yet find. With no directory, unknown is not gone.
+func (s *Gateway) missesGuest(g *owner.Generation, stage int) bool {
+	named := g.Earlier().Holders
+	if !g.Resumed() || stage >= len(named) || named[stage] == 0 || !s.links.DirectoryIsLate(s.tickedAt) {
 		return false
 	}
-	return standby == nil || standby.GivenUp() || listingOf(peerOf(standby)).answered >= pending.asked[stage].number
+	known := s.fleet.Find(stage, named[stage]) != nil || s.scope.Marked(roster.Stage, named[stage]) != nil
+	return !known && s.tickedAt-planOf(g).launchedAt < guestPatience
 }
 
 // isBetter goes first by the steps that an answer spares a resume. A copy may spare more than a holder that was given up earlier.
@@ -130,7 +131,7 @@ func (s *Gateway) endSearch(g *owner.Generation) {
 	}
 }
 
-// tendSearches also has those go on that waited for an overdue holder. A late gateway looks far more often than it could do that.
+// tendSearches also has those go on that waited for a guest. A late gateway looks far more often than it could do that.
 func (s *Gateway) tendSearches(now clock.Time) {
 	s.tendIntroductions(now)
 	s.tendQuestions()

@@ -41,6 +41,9 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 	if h.Poll && s.Name() != "" { // or else it waits for the name
 		h.Poll = false
 		s.Poll(p, now)
+		if h.HeardAt == 0 && !h.Foreign {
+			s.tellResumes(p, now)
+		}
 	}
 	if h.Revoke {
 		s.Revoke(p, "it stopped answering")

@@ -13,7 +13,7 @@ import (
 // findWarm looks for the state of the request's earlier self, or else for a prefix that is stored or running.
 func (s *Gateway) findWarm(request *placement.Request, earlier owner.Whereabouts, keys []wire.Key, now clock.Time) {
 	stages := s.config.Spec.Stages
-	if earlier.Generation != 0 {
+	if earlier.NamesHolders() {
 		request.Warm, request.Stored = make([]*health.Holder, stages), request.Known-1
 		request.Unproven = !request.Accepted
 		for stage := range stages {

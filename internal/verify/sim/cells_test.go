@@ -71,18 +71,33 @@ func (s *script) streamingVia(gateway *process, tokens int) *client {
 	return c
 }
 
-// relayedTurn has a conversation begin in cell 1 and go on at a gateway of cell 2. It returns that turn, and its owner.
-func (s *script) relayedTurn() (c *client, back *process) {
+// sendNextTurn has a conversation begin in cell 1 and go on, with some more of a prompt, at a gateway of cell 2.
+func (s *script) sendNextTurn(more int) *client {
 	s.t.Helper()
 	first := s.streamingVia(s.gatewaysOf(1)[0], 10)
 	s.awaitClients()
-	c = s.send(time.Second, owner.Request{
-		Prompt: slices.Concat(first.request.Prompt, first.request.Seen, randomPrompt(s.random, 30)), MaxTokens: 300,
+	c := s.send(time.Second, owner.Request{
+		Prompt: slices.Concat(first.request.Prompt, first.request.Seen, randomPrompt(s.random, more)), MaxTokens: 300,
 		Sampling: first.request.Sampling,
 	})
 	c.via, c.follows = s.gatewaysOf(2)[0], first
+	return c
+}
+
+func ownsWork(p *process) bool { return p.owner != nil && !p.dead && !p.paused && p.owner.Live() > 0 }
+
+func (s *script) awaitOwner() *process {
+	s.t.Helper()
+	s.await("an owner", func() bool { return slices.ContainsFunc(s.processes, ownsWork) })
+	return s.pick(ownsWork)
+}
+
+// relayedTurn returns such a turn once it has tokens, and its owner.
+func (s *script) relayedTurn() (c *client, back *process) {
+	s.t.Helper()
+	c = s.sendNextTurn(30)
 	s.awaitTokens(c, 5)
-	back = s.pick(func(p *process) bool { return p.owner != nil && p.owner.Live() > 0 })
+	back = s.pick(ownsWork)
 	if back.owner.Cell() != 1 {
 		s.t.Fatalf("the turn runs in cell %d", back.owner.Cell())
 	}

@@ -11,7 +11,7 @@ var cellsMutants = []policyMutant{
 		{"gateway/steer/scope.go", "min(c.borrowed[stage]+1, c.Count()-1)", "0"},
 	}},
 	{"takeover of a silent cell", "TestCellThatLosesItsGatewaysIsTakenOver", []patch{
-		{"gateway/steer/scope.go", " && !s.Relay.Silent(p.Record.Instance)", ""},
+		{"gateway/steer/scope.go", " && !s.Relay.Lost(p.Record.Instance)", ""},
 	}},
 	{"visits to other cells", "TestResumeFindsItsStateWithNoGatewayOfThatCell", []patch{
 		{"gateway/steer/scope.go", "return visited || c.uses(p)", "return visited && false || c.uses(p)"},
@@ -41,7 +41,7 @@ var cellsMutants = []policyMutant{
 		{"gateway/relay/backs.go", "b.delay <= bidTime && ", ""},
 	}},
 	{"no wait for a killed gateway", "TestAResumeDoesNotWaitForGatewaysThatRefuseItsDials", []patch{
-		{"gateway/relay/backs.go", " || b.link.Unreachable()", ""},
+		{"gateway/relay/backs.go", "b.link.Unreachable(), ", ""},
 	}},
 	{"results wait for a frozen front", "TestRelayedStreamGoesOnAfterItsFrontsPause", []patch{
 		{"stage/holder/cache.go", "endedAt+wire.ResultsTime", "endedAt+lingerTime"},
@@ -51,6 +51,15 @@ var cellsMutants = []policyMutant{
 	}},
 	{"a replica warms up once", "TestStreamsComeHomeSoonAfterAStagesRestart", []patch{
 		{"gateway/placement/fleet.go", "r.shareWarmUp()", ""},
+	}},
+	{"handshakes may queue", "TestAHolderIsNotGivenUpWhileHandshakesStillArrive", []patch{
+		{"gateway/health/silence.go", " || d.mayAwaitGateway(h, now)", ""},
+	}},
+	{"a late gateway borrows nothing", "TestLateGatewaysStayInTheirCells", []patch{
+		{"gateway/steer/scope.go", "late := s.isLate(now)", "late := false"},
+	}},
+	{"an unanswered relay may have started", "TestARelayedRequestWhoseAcceptanceIsLostRunsOnce", []patch{
+		{"gateway/relay/choose.go", "s.request.Earlier = s.back.trail", ""},
 	}},
 	{"a silent front", "TestRelayedGenerationEndsWithItsFront", []patch{
 		{"gateway/relay/fronts.go", "frontSilence = 1800", "frontSilence = 2100"},

@@ -20,7 +20,7 @@ var healthMutants = []policyMutant{
 		{"gateway/health/witnesses.go", "d.wantsCandidates = true", ""},
 	}},
 	{"a limit for a holder that only witnesses reach", "TestMachineThatOnlyGatewaysCannotReachLosesItsWorkWithinTwoSeconds", []patch{
-		{"gateway/health/silence.go", " || min(d.cutFor(h, now), leased) >= d.strain.stretch(cutTime)", ""},
+		{"gateway/health/silence.go", " || min(d.cutFor(h, now), leased) >= max(d.strain.stretch(cutTime), handshakeTrips*d.queueing)", ""},
 	}},
 	{"no witness on the gateway's machine", "TestFlappingCableOfASharedMachineCostsNoStageItsWork", []patch{
 		{"gateway/health/health.go", `d.own = d.byPlace["host "+d.Host]`, ""},

@@ -41,11 +41,8 @@ var redoMutants = []policyMutant{
 	{"a lasting memory of departures", "TestManyGatewaysDoNotPassAClientRound", []patch{
 		{"gateway/steer/cutoff.go", "g.Resumes() || ", ""},
 	}},
-	{"overdue bystanders hold no search up", "TestOnlyAResumeThatMissesItsStateWaitsForAnOverdueHolder", []patch{
-		{"gateway/steer/questions.go", "!s.health.Overdue(h) || ", "true || "},
-	}},
-	{"missing state is waited for", "TestOnlyAResumeThatMissesItsStateWaitsForAnOverdueHolder", []patch{
-		{"gateway/steer/questions.go", " || !s.accountsFor(pending, stage)", ""},
+	{"every holder is waited for", "TestAResumeWaitsForAnHeirThatItsClientNeverHeardOf", []patch{
+		{"gateway/steer/questions.go", "if h.GivenUp() {", "if h.Verdict >= health.Suspect {"},
 	}},
 	{"a handover before a lease ends", "TestAStageHandsItsWorkOverBeforeItsLeaseRunsOut", []patch{
 		{"gateway/health/lapsing.go", "h.Report.Lapsing", "false"},

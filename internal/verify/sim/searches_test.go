@@ -205,8 +205,8 @@ func TestAResumeInAnotherCellGivesASilentHolderUpAsSoon(t *testing.T) {
 	s.finish()
 }
 
-// Witnesses reach that holder, so its verdict would take 1.7 s.
-func TestOnlyAResumeThatMissesItsStateWaitsForAnOverdueHolder(t *testing.T) {
+// Witnesses reach that holder, so it is not given up. Only it can say that it is no heir.
+func TestAResumeWaitsForAHolderBehindABriefCut(t *testing.T) {
 	t.Parallel()
 	for _, state := range []string{"in place", "lost", "moved there"} {
 		s := newScript(t, replicas(4), func(s *setup) { s.cost = 100 * time.Microsecond })
@@ -228,11 +228,11 @@ func TestOnlyAResumeThatMissesItsStateWaitsForAnOverdueHolder(t *testing.T) {
 		c.connect()
 		s.awaitTokens(c, 1)
 		measured(t, "with its state %s, the next token took %v", state, s.now-since)
-		if late == last {
-			s.expectNoStepAgain(c, state)
+		s.expect(s.now-since < 1300*time.Millisecond, "want about one permit after the cut")
+		if state == "lost" {
+			s.expect(s.finish().RedoneSteps <= 1, "more than the step in flight ran again")
 		} else {
-			s.expect(s.now-since < 300*time.Millisecond, "want about one permit")
-			s.finish()
+			s.expectNoStepAgain(c, state)
 		}
 	}
 }
@@ -293,8 +293,8 @@ func TestASearchForMovedStateHasASilentHolderJudged(t *testing.T) {
 	s.finish()
 }
 
-// The first gateway is cut off together with the heirs that it has chosen, and goes on beside the resume.
-func TestTheAuditKnowsOfAnOverdueHolderThatASearchPassedOver(t *testing.T) {
+// The first gateway is cut off together with the heirs that it has chosen.
+func TestAResumeWaitsForAnHeirOnAnIsland(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, twoGateways, func(s *setup) { s.stages, s.lease = 1, longLease })
 	c := s.newClient(0, 20, 800)
@@ -318,7 +318,8 @@ func TestTheAuditKnowsOfAnOverdueHolderThatASearchPassedOver(t *testing.T) {
 	for range 12 { // so that the heir shows that it still works
 		s.request(20, 20)
 	}
-	s.expect(s.finish().RedoneSteps > 1, "the resume waited for the heir")
+	redone := s.finish().RedoneSteps
+	s.expect(redone <= 1, "measured: %d steps ran again, though only the first holder was given up", redone)
 }
 
 // After a slow renewal, a holder turns to its jury later.
@@ -343,4 +344,95 @@ func TestTheOutageOfASlowDirectoryMovesNoWork(t *testing.T) {
 	measured(t, "%d stages of streams moved", moves)
 	s.expect(moves == 0, "want none")
 	s.finishSmoothly()
+}
+
+// The first gateway hears neither the hang-up nor its holder, and the resume has not asked the newcomer.
+func TestANewcomerRefusesAStreamThatHasBeenResumed(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, twoGateways, oneStage, replicas(1))
+	c := s.request(20, 400)
+	s.awaitTokens(c, 5)
+	first := c.stream.gateway
+	s.after(3*time.Second, s.block(s.at(c, 0), first))
+	c.hangUp(1900 * time.Millisecond)
+	c.via = s.pick(func(p *process) bool { return p.owner != nil && p != first })
+	c.connect()
+	s.awaitTokens(c, 3)
+	s.join(1)
+	s.awaitClients()
+	s.expect(c.err == nil && len(s.problems) == 0, "it ended with %v: %q", c.err, s.problems)
+	expectNil(t, atMost("steps that ran again", s.stepsAgainSince(0), 0))
+}
+
+func TestAResumeWaitsForAnHeirThatItsClientNeverHeardOf(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*script, *process){
+		"killed": (*script).kill,
+		"paused": func(s *script, p *process) { s.freezeFor(p, betweenTurns, 400*time.Millisecond) }, // so it answers with old results
+	} {
+		s := newScript(t, twoGateways, replicas(4))
+		s.runFor(3 * time.Second)
+		c := s.streaming(20)
+		unheard, before := c.stream, c.stream.route[2]
+		other := s.pick(func(p *process) bool { return p.owner != nil && p != unheard.gateway })
+		s.streamingVia(other, 900)
+		s.runFor(2 * time.Second)
+		lose(s, s.at(c, 2))
+		c.stream = nil
+		s.await("the failover", func() bool { return unheard.route[2] != before })
+		s.runFor(400 * time.Millisecond)
+		s.next(record.Stepped, 2)
+		c.stream = unheard
+		heir, again := s.at(c, 2), s.stepsAgain()
+		c.hangUp(0)
+		s.after(400*time.Millisecond, s.part(other, []*process{heir}))
+		c.via = other
+		c.connect()
+		s.verdict()
+		s.expect(c.err == nil && s.stepsAgain() == again, "measured: %s: it ended with %v, and %d steps ran again", name, c.err, s.stepsAgain()-again)
+	}
+}
+
+func TestAResumeAsksTheGuestOfAnotherGateway(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, threeGateways, replicas(2))
+	s.seatJuries()
+	host, old := s.gateway(), s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 2 })
+	loseDirectory(s.world, host)
+	s.runFor(3 * time.Second)
+	old.die(false)
+	guest := s.restart(old)
+	loseDirectory(s.world, guest)
+	s.runFor(3 * time.Second)
+	c := s.streamingVia(host, 400)
+	for s.at(c, 2) != guest {
+		c = s.streamingVia(host, 400)
+	}
+	steps := s.count(record.Stepped, guest)
+	s.await("a step", func() bool { return s.count(record.Stepped, guest) > steps })
+	c.hangUp(0)
+	c.via = s.pick(func(p *process) bool { return p.owner != nil && p != host })
+	c.connect()
+	s.awaitClients()
+	s.expect(c.err == nil && len(s.problems)+s.stepsAgain() == 0, "measured: it ended with %v, and %d steps ran again: %q", c.err, s.stepsAgain(), s.problems)
+}
+
+func TestAWokenGatewayFindsTheHolderOfItsResults(t *testing.T) {
+	t.Parallel()
+	for _, lag := range []time.Duration{0, 500 * time.Millisecond, 1500 * time.Millisecond} {
+		for _, drains := range []bool{false, true} {
+			s := newScript(t, replicas(6))
+			c := s.streaming(20)
+			last := s.at(c, 2)
+			s.patient = true
+			s.next(record.Stepped, 0)
+			s.after(4*time.Second, pause(s.world, s.gateway()))
+			s.after(4*time.Second+lag, s.part(s.gateway(), []*process{last}))
+			if drains {
+				s.after(100*time.Millisecond, func() { last.drainWithin(time.Second) })
+			}
+			s.awaitClients()
+			s.expect(c.err == nil && s.stepsAgain() == 0, "measured: lag %v, drain %v: it ended with %v, and %d steps ran again", lag, drains, c.err, s.stepsAgain())
+		}
+	}
 }

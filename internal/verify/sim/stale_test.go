@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 const staleTime = 20 * time.Second
@@ -103,18 +102,13 @@ func resumeFromGuests(t *testing.T, restarted, gateways int) (stepsAgain int) {
 }
 
 func TestAResumeFindsTheGuestsOfAnotherCell(t *testing.T) {
-	for _, test := range []struct{ replicas, gateways int }{{2, 0}, {3, 0}, {2, 2}} {
+	for _, test := range []struct{ replicas, gateways int }{{2, 0}, {3, 0}, {2, 2}, {3, 2}} {
 		t.Run(fmt.Sprintf("%d replicas and %d gateways", test.replicas, test.gateways), func(t *testing.T) {
 			if again := resumeFromGuests(t, test.replicas, test.gateways); again > 0 {
 				t.Errorf("%d steps ran again", again)
 			}
 		})
 	}
-}
-
-// No process that the gateway knows is left to tell it of the others.
-func TestKnownAResumeMissesACellOfGuests(t *testing.T) {
-	known.Fails(t, "cell-of-guests-redoes-step", atMost("steps that ran again", resumeFromGuests(t, 3, 2), 0))
 }
 
 // A cell borrows from the next, whose holders so hear of its stages, and could tell a gateway that has a guest.
