@@ -13,8 +13,10 @@ import (
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model/fake"
 )
 
@@ -209,4 +211,22 @@ func TestTheAuditExcusesOnlyAStageThatDidNotDrain(t *testing.T) {
 			t.Errorf("want %d violations; got %v, error %v", broken, r, err)
 		}
 	}
+}
+
+func TestADrainingGatewayStaysForItsStreamsWhileNoSuccessorAnswers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.listOlderGateway("frozen", func(info *roster.Info) { info.Protocol = wire.Protocol })
+	gateway := c.startGateway(baton.GatewayConfig{CursorSecret: []byte("secret"), Permit: 2 * time.Second})
+	request := baton.Request{Prompt: prompt(1, 10), MaxTokens: 10_000, Resumable: true}
+	stream, err := gateway.Generate(t.Context(), request)
+	must(t, err)
+	gateway.Drain()
+	if request.Seen, err = readToEnd(stream); !errors.Is(err, baton.ErrHandedOff) {
+		t.Fatalf("it ended with %v", err)
+	}
+	request.Cursor = string(stream.AppendCursor(nil, len(request.Seen)))
+	time.Sleep(1500 * time.Millisecond) // as when it is passed on to the frozen one first
+	_, err = gateway.Generate(t.Context(), request)
+	must(t, err)
 }

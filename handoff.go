@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/gateway/cursor"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/roster"
@@ -27,12 +28,15 @@ const (
 
 // departure is how far a gateway's drain has come.
 type departure struct {
-	draining bool
+	draining, handedOff bool
 	// The present hand-off was last worked on at handedAt, and is to be over at handOffEnd. Both are 0 between hand-offs.
 	handedAt, handOffEnd clock.Time
 	// stayUntil is the earliest that the gateway may leave, and left says that it has decided to.
 	stayUntil clock.Time
 	left      bool
+	// successors were dialed at dialedAt, after stayUntil.
+	successors []*link.Session
+	dialedAt   clock.Time
 	// retryBy is until when it waits for a broken stream.
 	retryBy clock.Time
 	// finishing has the completions that have run here during the drain.
@@ -101,9 +105,21 @@ func (g *Gateway) ExpectResume() (done func()) {
 func (g *Gateway) drain() {
 	g.process.Drain(g.beginDrain, func(now clock.Time) bool {
 		g.handOff(now)
-		g.left = g.streams() == 0 && now >= max(g.stayUntil, g.retryBy) && g.arriving.Load()+g.replying.Load() == 0
+		g.left = g.streams() == 0 && now >= max(g.stayUntil, g.retryBy) && g.arriving.Load()+g.replying.Load() == 0 && g.isRelieved(now)
 		return g.left
 	}, nil)
+}
+
+// isRelieved reports whether the streams that were handed off have had somewhere to go. If no successor has
+// outlived their return time, they may be on a long way back, as through a gateway of another version.
+func (g *Gateway) isRelieved(now clock.Time) bool {
+	if !g.handedOff || now >= g.stayUntil+2*retryTime {
+		return true
+	}
+	if g.dialedAt < g.stayUntil {
+		g.successors, g.dialedAt = g.owner.DialSuccessors(now), now
+	}
+	return slices.ContainsFunc(g.successors, (*link.Session).Greeted)
 }
 
 func (g *Gateway) beginDrain(clock.Time) {
@@ -166,7 +182,12 @@ func (g *Gateway) handOff(now clock.Time) {
 	for _, generation := range movable[:due] {
 		g.owner.Cancel(generation, ErrHandedOff, now)
 	}
-	g.handedAt, g.stayUntil = now, max(g.stayUntil, now+returnTime)
+	g.handedAt = now
+	g.awaitReturns(now)
+}
+
+func (g *Gateway) awaitReturns(now clock.Time) {
+	g.handedOff, g.stayUntil = true, max(g.stayUntil, now+returnTime)
 }
 
 // dueShare is how many of some things are due once a part of the time for all has passed. It is at least one.
@@ -203,7 +224,7 @@ func (g *Gateway) handOffRelayed(now clock.Time) {
 	for _, k := range g.sinks() {
 		if k.relayed != nil && k.mayHandOff {
 			k.relayed.HandOff()
-			g.stayUntil = max(g.stayUntil, now+returnTime)
+			g.awaitReturns(now)
 		}
 	}
 }
