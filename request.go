@@ -52,6 +52,8 @@ type Request struct {
 	// Ticket gives all tries of a resumable request one id, in case an acceptance is lost on its way.
 	// It is the Unix time of the first, a dash and some random text, and counts for two minutes.
 	Ticket string
+	// FirstTry says that the ticket has not been sent before. That saves asking every stage for an earlier try's work.
+	FirstTry bool
 	// KeepsStartCursor says that the client keeps the cursor of the stream's start, so that a drain
 	// can hand it off before its first token.
 	KeepsStartCursor bool
@@ -137,6 +139,8 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 		IgnoreEndOfText: request.IgnoreEndOfText, Tag: place.CompletionTag(), Resumable: request.Resumable, Earlier: brought.Where,
 		Client: request.tenant(), Weight: cmp.Or(request.Weight, 1), Contested: request.Contested, Tier: wire.Tier(s.tier),
 	}
+	mayHaveStarted := request.Cursor != "" || place.Ticketed() && !request.FirstTry
+	order.Retried = mayHaveStarted && brought.Where.Generation == 0 && len(request.Seen) == 0
 	if order.Sampling.Seed == 0 {
 		order.Sampling.Seed = place.ID.Seed()
 	}

@@ -172,7 +172,7 @@ func (s *Server) start(c *completion, r *http.Request, account *account, usedRes
 	c.RequestID, c.Cursor = requestID(r), r.Header.Get(cursorHeader)
 	c.Tier = c.tierUnder(account)
 	c.Caller = baton.TraceContext{TraceParent: r.Header.Get("Traceparent"), TraceState: r.Header.Get("Tracestate")}
-	c.Ticket = r.Header.Get(ticket.Header)
+	c.Ticket, c.FirstTry = r.Header.Get(ticket.Header), r.Header.Get(ticket.FirstHeader) != ""
 	c.KeepsStartCursor = r.Header.Get(startHeader) == "keep"
 	if c.Resumable || c.Cursor != "" {
 		c.Format = c.format(s.spelling())

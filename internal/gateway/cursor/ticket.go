@@ -25,3 +25,6 @@ func (is *Issuer) idFor(r *Request, c *Place) (id ID, ok bool) {
 	_, _ = fmt.Fprintf(signer, "ticket %q %x %d", r.Ticket, c.digest, r.MaxTokens) // a hash cannot fail
 	return ID(signer.Sum(binary.BigEndian.AppendUint32(nil, seconds))), true
 }
+
+// Ticketed reports whether the id is that of a ticket.
+func (c *Place) Ticketed() bool { return c.ticketed }

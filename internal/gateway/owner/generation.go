@@ -68,6 +68,8 @@ type Request struct {
 	Contested bool
 	// Overflow means that another cell had no room for it. It may use only room to spare.
 	Overflow bool
+	// Retried means that an earlier try may have started, and nothing says where. See package relay.
+	Retried bool
 	// Waited is how long it has made no progress, if another gateway of its stream has been lost.
 	Waited time.Duration
 	// Earlier says where state may still be held. It may be zero.
@@ -263,7 +265,7 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 			g.append(token)
 		}
 	}
-	if len(request.Seen) > 0 || request.Resumed || request.Earlier.Generation != 0 {
+	if len(request.Seen) > 0 || request.Resumed || request.Retried || request.Earlier.Generation != 0 {
 		g.seen, g.acceptedAt = wire.Mark{Length: len(request.Seen), Sum: g.historySum(g.history.Len())}, max(now, 1)
 	}
 	if len(request.Seen) > 0 {

@@ -46,7 +46,7 @@ func (g *Generation) stopSeeking(stage int) {
 func (o *Owner) Locate(resumes []*Generation, p *Peer, number uint64, viewed directory.Epoch, now clock.Time) {
 	o.questions = o.questions[:0]
 	for _, g := range resumes {
-		if g.rank == 0 { // a later resume has mostly seen more, and then need not ask twice
+		if g.rank == 0 && !g.Ended() { // a later resume has mostly seen more, and then need not ask twice
 			g.Outrank(uint64(g.seen.Length) << 32)
 		}
 		o.questions = append(o.questions, wire.Question{
@@ -54,6 +54,11 @@ func (o *Owner) Locate(resumes []*Generation, p *Peer, number uint64, viewed dir
 		})
 	}
 	o.send(p, &wire.Locate{Number: number, Questions: o.questions, Viewed: viewed}, now)
+}
+
+// Scout returns what Locate needs to ask about a completion that has no generation here. It counts as ended, and takes no rank.
+func (o *Owner) Scout(tag wire.Tag, now clock.Time) *Generation {
+	return &Generation{id: o.newID(), index: -1, tag: tag, acceptedAt: max(now, 1)}
 }
 
 // Rank is as in wire.Question.

@@ -86,6 +86,12 @@ func (r *Relay) ask(b *back, number uint64, m *ask, now clock.Time) {
 func (r *Relay) hearBack(b *back, number uint64, m message, now clock.Time) error {
 	b.quiet, b.late, b.silent, b.lost = 0, 0, false, false
 	s := r.streams[number]
+	if m, ok := m.(*finding); ok {
+		if s != nil && s.looking {
+			s.takeFinding(b, m.found, now)
+		}
+		return nil
+	}
 	bid, isBid := m.(*Bid)
 	if !isBid {
 		if s == nil || s.back != b { // it has been cancelled since

@@ -29,10 +29,10 @@ type choice struct {
 // Offer finds a request its cell, and later tells the client the outcome. It returns nil if there is
 // nobody to ask, and the caller is to start the request here.
 func (r *Relay) Offer(request *owner.Request, client Client, now clock.Time) *Stream {
-	if len(r.cell.Contacts()) < 2 || r.cell.CutOff(now) {
+	if len(r.cell.Contacts()) < 2 && !request.Retried || r.cell.CutOff(now) {
 		return nil
 	}
-	s := &Stream{relay: r, client: client, request: *request, progressAt: now}
+	s := &Stream{relay: r, client: client, request: *request, progressAt: now, looking: request.Retried}
 	s.request.Seen, s.hasCursor = slices.Clone(request.Seen), request.HasCursor()
 	if !s.askAround(now) {
 		s.close()
@@ -45,7 +45,13 @@ func (r *Relay) Offer(request *owner.Request, client Client, now clock.Time) *St
 func (s *Stream) askAround(now clock.Time) bool {
 	r := s.relay
 	s.wait(clock.Never)
-	if s.isResume() {
+	switch {
+	case s.looking:
+		s.lookAround(now)
+		return true
+	case len(r.cell.Contacts()) < 2:
+		return false
+	case s.isResume():
 		return s.askForState(now)
 	}
 	s.tooLarge = r.cell.TooLarge(&s.request)
@@ -170,6 +176,8 @@ func (s *Stream) stopAwaiting(b *back, now clock.Time) {
 func (s *Stream) lose(b *back, now clock.Time) {
 	switch awaited := slices.Contains(s.awaited, b); {
 	case !awaited && s.back != b:
+	case s.looking:
+		s.pause(now)
 	case s.isResume() || s.running:
 		s.tried = append(s.tried, b)
 		s.restart(now)

@@ -57,6 +57,8 @@ func (r *Relay) hearFront(s *link.Session, number uint64, m message, now clock.T
 			bid = r.cell.Bid(m.request, m.hints, now)
 		}
 		r.coder.send(s, number, &bid)
+	case *find:
+		r.findFor(s, number, m, now)
 	case *run:
 		if err := r.host(s, number, m, now); err != nil {
 			r.coder.send(s, number, &ended{outcome: outcomeOf(err)})

@@ -14,6 +14,8 @@ import (
 // A message is the payload of a wire.Relayed: one byte of kind, the stream's number, and then its fields.
 //
 //	front                                  back
+//	find ------------------------------->   |      (only for a retry)
+//	  <-------------------------- finding   |
 //	ask -------------------------------->   |      (of one gateway in each other cell)
 //	  <------------------------------ bid   |
 //	run -------------------------------->   |      (of the best)
@@ -40,7 +42,14 @@ const (
 	kindPreempted
 	kindEnded
 	kindProgressed
+	kindFind
+	kindFinding
 )
+
+// find asks whether a cell has an earlier try of a completion.
+type find struct{ tag wire.Tag }
+
+type finding struct{ found bool }
 
 // ask describes a request. With no stream's number it is a heartbeat.
 type ask struct {
@@ -97,6 +106,8 @@ type ended struct {
 	endOfText bool
 }
 
+func (*find) kind() uint8      { return kindFind }
+func (*finding) kind() uint8   { return kindFinding }
 func (*ask) kind() uint8       { return kindAsk }
 func (*run) kind() uint8       { return kindRun }
 func (*handOff) kind() uint8   { return kindHandOff }
@@ -112,6 +123,9 @@ func (*ended) kind() uint8     { return kindEnded }
 
 func (*progressed) kind() uint8             { return kindProgressed }
 func (m *progressed) fields(c *codec.Codec) { c.Span(&m.ago) }
+
+func (m *find) fields(c *codec.Codec)    { wire.KeyFields(c, (*wire.Key)(&m.tag)) }
+func (m *finding) fields(c *codec.Codec) { c.Bool(&m.found) }
 
 func (m *ask) fields(c *codec.Codec) {
 	wire.KeyFields(c, &m.request)
@@ -199,6 +213,7 @@ var makers = [...]func() message{
 	kindRouted: func() message { return new(routed) }, kindReused: func() message { return new(reused) },
 	kindMoved: func() message { return new(moved) }, kindPreempted: func() message { return new(preempted) },
 	kindEnded: func() message { return new(ended) }, kindProgressed: func() message { return new(progressed) },
+	kindFind: func() message { return new(find) }, kindFinding: func() message { return new(finding) },
 }
 
 // decode returns a message that is valid until the next call.

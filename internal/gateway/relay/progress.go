@@ -38,13 +38,16 @@ func (r *Relay) endStuck(now clock.Time) {
 			s.adrift = s.back.quiet
 			continue
 		}
-		s.adrift += round
+		s.pollAwaited(now)
+		if s.adrift += round; s.adrift > adriftTime {
+			s.presumeStarted()
+		}
 		switch patience, stall := owner.Patience(s.request.Tier); {
 		case s.accepted && now-s.progressAt > patience:
 			s.Cancel(stall)
 		case s.adrift <= adriftTime:
 		case !s.accepted:
-			s.Cancel(fmt.Errorf("%w: this gateway cannot reach the request's cell", placement.ErrNoLiveStage))
+			s.Cancel(fmt.Errorf("%w: this gateway cannot reach those that may have the request's state", placement.ErrNoLiveStage))
 		case s.request.Resumable:
 			s.Cancel(owner.ErrCutOff)
 		}

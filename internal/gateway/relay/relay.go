@@ -33,6 +33,8 @@ type Cell interface {
 	Colleagues(gateway link.Peer) (contacts []link.Peer, listed bool)
 	// Trail leads to whatever a contact may have launched.
 	Trail(contact link.Peer) owner.Whereabouts
+	// Series is as in package owner.
+	Series() uint32
 	// Lateness is how long a healthy process's answer may now wait, for this gateway or for a core.
 	Lateness() time.Duration
 	// CutOff reports whether the gateway refuses all work, since it does not reach the cluster.
@@ -42,6 +44,8 @@ type Cell interface {
 	// Hints picks the prefixes of a prompt that a cell may have heard of, shortest first.
 	Hints(r *owner.Request) []uint64
 	Bid(request wire.Key, hints []uint64, now clock.Time) Bid
+	// Find stops any try of a completion at this cell's stages, and later reports whether there was one. Stop cancels that.
+	Find(tag wire.Tag, report func(found bool, now clock.Time), now clock.Time)
 	// Host starts a generation for another gateway.
 	Host(r *owner.Request, sink owner.Sink, now clock.Time) (*owner.Generation, error)
 	Cancel(g *owner.Generation, err error, now clock.Time)

@@ -177,4 +177,7 @@ func (s *Gateway) Closed(session *link.Session, why link.Reason, now clock.Time)
 func (s *Gateway) Stop(now clock.Time) {
 	s.Owner.Stop(now)
 	s.Relay.Stop(now)
+	for len(s.scouts) > 0 {
+		s.endScout()
+	}
 }

@@ -145,7 +145,7 @@ func (s *Gateway) countAnswers(stage int) {
 	}
 	for _, one := range q.list {
 		news := one.number > before && one.number <= q.answered
-		if news && one.search != nil && !s.awaitsAnswers(one.search) {
+		if news && one.search != nil && one.search.scout == nil && !s.awaitsAnswers(one.search) {
 			s.noteChange(one.search.generation)
 		}
 	}

@@ -28,6 +28,7 @@ type search struct {
 	lost  map[int]bool
 	best  map[int]located
 	asked []*question // by stage, or nil
+	scout *scout      // nil for a resume
 }
 
 type located struct {
@@ -140,7 +141,7 @@ func (s *Gateway) tendSearches(now clock.Time) {
 	}
 	s.searchesDue = now + tickEvery
 	for _, id := range slices.Sorted(maps.Keys(s.searches)) {
-		if pending := s.searches[id]; !s.awaitsAnswers(pending) {
+		if pending := s.searches[id]; pending.scout == nil && !s.awaitsAnswers(pending) {
 			s.noteChange(pending.generation)
 		}
 	}
@@ -152,6 +153,8 @@ func (s *Gateway) takeAnswer(p *owner.Peer, m *wire.Answer, now clock.Time) {
 		return
 	}
 	switch g := pending.generation; {
+	case pending.scout != nil: // only a holder that knows of the completion says anything
+		pending.scout.found = true
 	case m.Superseded:
 		s.Cancel(g, owner.ErrSuperseded, now)
 	case m.Rank > g.Rank(): // another resume may be about to bind where this one has looked

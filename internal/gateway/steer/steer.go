@@ -90,6 +90,7 @@ type Gateway struct {
 	checks    checks
 	sentAway  map[departure]clock.Time
 	searches  map[uint64]*search // by generation
+	scouts    []*scout
 	questions questions
 
 	introductions introductions
@@ -155,6 +156,7 @@ func (s *Gateway) Tick(now clock.Time) {
 		s.tendUnrouted(now)
 		s.lookAtHolders(now)
 	}
+	s.tendScouts(now)
 	s.Owner.Tick(now)
 	s.serveLinkLines(now)
 	if due {

@@ -120,6 +120,7 @@ func (c *carrier) dial(ctx context.Context, authorization string) (session *mux.
 		_ = conn.Close()
 		return nil, status
 	}
+	_ = conn.SetLinger(0) // or the kernel would go on delivering abandoned requests, minutes into a cut
 	c.logger.Debug("opened a shared connection", "address", c.address)
 	return mux.Client(conn), status
 }

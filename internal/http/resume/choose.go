@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"fernhollow.example/baton/internal/base/ticket"
 )
 
 const (
@@ -166,6 +168,12 @@ func (s *search) send(ctx context.Context) (*connection, error) {
 		c.close()
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
+		}
+		if kind := classify(err); kind == unanswered || kind == failed { // only a refusal shows that nothing ran
+			retry := *s.request // which other searches may share
+			retry.Header = retry.Header.Clone()
+			retry.Header.Del(ticket.FirstHeader)
+			s.request = &retry
 		}
 		if final := s.note(c.gateway, err); final {
 			return nil, err

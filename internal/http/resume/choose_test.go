@@ -248,3 +248,20 @@ func TestAResumeThatStaysRejectedEndsWithThatAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyARefusalLeavesARequestItsFirstTry(t *testing.T) {
+	for want, fail := range []func(*fake){(*fake).freeze, func(f *fake) { f.refuse(http.StatusTooManyRequests, "overloaded") }} {
+		synctest.Test(t, func(t *testing.T) {
+			first, second := newFake(), newFake()
+			second.beat.Live = 100
+			p := newPool(t, direct(first, second))
+			fail(first)
+			wantWhole(t, open(t, p), 0)
+			second.with(func() {
+				if second.posts != 1 || second.firsts != want {
+					t.Errorf("of %d posts, %d were first tries, want %d", second.posts, second.firsts, want)
+				}
+			})
+		})
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/base/ticket"
 	"fernhollow.example/baton/model"
 )
 
@@ -31,6 +32,7 @@ type fake struct {
 	gap      time.Duration // between tokens
 	posts    int
 	cursors  []string
+	firsts int // posts that said that they were a first try
 	stays    bool // what the last post asked of a drain
 	sessions []*io.PipeWriter
 
@@ -104,6 +106,7 @@ func (f *fake) RoundTrip(r *http.Request) (*http.Response, error) {
 		return answer(http.StatusNotFound)
 	case !pulse:
 		f.posts++
+		f.firsts += len(r.Header[ticket.FirstHeader])
 		f.stays = r.Header.Get(StartHeader) == "stay"
 		f.cursors = append(f.cursors, r.Header.Get(CursorHeader))
 		if f.status != 0 {

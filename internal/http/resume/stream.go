@@ -59,6 +59,7 @@ type Stream struct {
 	generation Generation
 	header     http.Header
 	ticket     string // see baton.Request
+	ownTicket  bool
 	cursor     []byte
 	prompt     packedPrompt
 
@@ -84,7 +85,7 @@ type Stream struct {
 func (p *Pool) Open(ctx context.Context, generation Generation) (*Stream, error) {
 	s := &Stream{pool: p, watch: p.acquire(), ctx: ctx, generation: generation, ticket: generation.Header.Get(ticket.Header)}
 	if _, counts := ticket.Time(s.ticket); !counts {
-		s.ticket = ticket.New()
+		s.ticket, s.ownTicket = ticket.New(), true
 	}
 	s.cursor = []byte(generation.Header.Get(CursorHeader))
 	if err := s.connect(nil); err != nil {
@@ -205,6 +206,9 @@ func (s *Stream) connect(lost *connection) error {
 	request.Header.Set(StartHeader, "keep")
 	request.Header.Set(promptHeader, "keep")
 	request.Header.Set(ticket.Header, s.ticket)
+	if s.ownTicket && lost == nil {
+		request.Header.Set(ticket.FirstHeader, "1")
+	}
 	if lost == nil {
 		s.watch.awaitFirstPulses(s.ctx)
 	}

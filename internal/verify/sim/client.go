@@ -158,7 +158,7 @@ func (c *client) connect() {
 	}
 	s := &stream{client: c, ticket: ticket{gateway: gateway}, contested: w.now-c.connectedAt < 2*w.latency || c.relaying > 0}
 	c.stream, c.connectedAt = s, w.now
-	if c.request.Earlier.Generation == 0 { // with no cursor, it begins another completion
+	if c.request.Earlier.Generation == 0 && !c.request.Retried { // with no cursor or ticket, it begins another completion
 		c.request.Tag[0] += 1 << 32
 	}
 	request := c.request

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// unheardTry has a gateway start a request, of which its client hears nothing.
+func (s *script) unheardTry(c *client, request owner.Request, gateway *process) *stream {
+	try := &stream{client: c, ticket: ticket{gateway: gateway}}
+	owner.NameRequest(&request, s.spec, true)
+	gateway.turn(func(now clock.Time) { try.offer(&request, try, now) })
+	return try
+}
+
+func TestTriesWithOneTicketRunEachStepOnce(t *testing.T) {
+	for _, cell := range []int{0, 1, 3} {
+		// The first try comes late, or is in its prompt, or has tokens, or has ended.
+		for _, lead := range []time.Duration{-5 * time.Second, -time.Second, 50 * time.Millisecond, time.Second, 8 * time.Second} {
+			t.Run(fmt.Sprintf("cell %d, %v", cell, lead), func(t *testing.T) {
+				s := newCells(t, func(s *setup) {
+					if cell == 0 {
+						s.gateways = 2
+					}
+				})
+				c := s.newClient(max(lead, 0), 200, 100)
+				c.request.Resumable, c.via = true, s.gatewaysOf(cell)[1]
+				first := c.request
+				c.request.Retried = true
+				s.after(max(-lead, 0), func() { s.unheardTry(c, first, s.gatewaysOf(min(cell, 1))[0]) })
+				s.runFor(10 * time.Second)
+				s.verdict()
+				s.expect(c.err == nil && c.refusals+s.stepsAgainSince(0) == 0, "measured: it ended with %v, and %d steps ran again", c.err, s.stepsAgainSince(0))
+			})
+		}
+	}
+}
+
+func TestARetryFindsTheWorkOfAFrozenGateway(t *testing.T) {
+	for i := range 2 {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			s := newCells(t)
+			c, frozen := s.newClient(time.Second, 200, 100), s.gatewaysOf(1)[i]
+			c.request.Resumable, c.via, s.patient = true, s.gatewaysOf(2)[0], true
+			s.unheardTry(c, c.request, frozen)
+			c.request.Retried = true
+			s.runFor(600 * time.Millisecond)
+			s.after(3*time.Second, s.freeze(frozen, betweenTurns, false))
+			s.verdict()
+			s.expect(c.err == nil && c.refusals+s.stepsAgainSince(0) == 0, "measured: it ended with %v, and %d steps ran again", c.err, s.stepsAgainSince(0))
+		})
+	}
+}
+
+func TestARetryWithNoEarlierTryStillGoesToItsPrefix(t *testing.T) {
+	s := newCells(t)
+	c := s.sendNextTurn(30)
+	c.request.Retried = true
+	s.finishSmoothly()
+	s.expect(c.found == 192, "it found %d positions stored", c.found)
+}
