@@ -396,12 +396,12 @@ func (v *verdict) waits(q *Request) {
 				from += gap
 			}
 		}
-		if to-from < 500*ms {
+		if to-from < 500*ms || to-from < 32000*ms && v.inHungCall(q, from, to) {
 			continue
 		}
 		excused := r.during(from-1000*ms, to, func(f Fault) bool {
 			return outage(f) || q.Via != "resume" && on(q.Tries[0].Target, "pause", "stutter", "unplug", "cut", "flap", "oneway", "nogw", "lossy", "noclient")(f)
-		}) != nil || v.inFailedCall(q, from, to)
+		}) != nil
 		if i > 1 && !excused {
 			v.worst = max(v.worst, to-from)
 		}

@@ -27,7 +27,7 @@ var faultSets = map[string]string{
 	"zone":     "kill-zone,cutkill-zone,pause-zone,cut-zone,unplug-zone,flap-zone",
 	"cordon":   "cordon-machine,cordon-zone,evict-machine",
 	"compound": "drain+pause-stage,drain+cut-stage,drain+nodir-stage,drain+kill-stage,move+pause-stage,move+nodir-stage,move+kill-stage,move+killnew-stage,move+pausenew-stage,move+drainnew-stage,pause+move-stage,drain+pause-gw,drain+cut-gw,drain+nodir-gw",
-	"engine":   "hang-stage,hangcopy-stage,slowcall-stage,slowcopy-stage,failcall-stage,failcopy-stage,crash-stage",
+	"engine":   "hang-stage,spin-stage,hangcopy-stage,slowcall-stage,slowcopy-stage,failcall-stage,failcopy-stage,crash-stage",
 	"disk":     "rot-stage,rot-machine,rot-column,truncate-machine,fulldisk-stage,baddisk-stage,slowdisk-stage,hungdisk-stage,hungdisk-machine",
 	"slow":     "slowcall-stage,slowengine-stage",
 }
@@ -327,7 +327,7 @@ func (j *injection) simple(verb string) {
 		j.each(func(n *node, p *proc) { j.expect(p); j.start(n, true); j.leave(n, p) })
 	case "cordon", "evict":
 		j.cordon(verb == "evict")
-	case "slowcall", "slowengine", "hang", "hangcopy", "slowcopy", "failcall", "failcopy", "crash":
+	case "slowcall", "slowengine", "hang", "hangcopy", "slowcopy", "failcall", "failcopy", "crash", "spin":
 		j.each(func(_ *node, p *proc) { j.troubleEngine(p, verb) })
 	case "rot", "truncate":
 		j.each(func(_ *node, p *proc) { damageStore(p, verb == "truncate") })

@@ -57,6 +57,7 @@ var (
 	late            = flag.Duration("late", 0, "a client that resumes by itself first waits for up to this long")
 	arrivals        = flag.Duration("arrivals", 0, "also start a request this often, however many are waiting")
 	badEvery        = flag.Duration("bad", 0, "send a request that harms an engine this long after the last one ended")
+	badClients      = flag.Int("bad-clients", 1, "how many clients send those")
 	badKinds        = flag.String("bad-kinds", "exit,crash,panic,error", "what those do")
 	spareGateways   = flag.Int("spare-gateways", 1, "well gateways that a fault must leave")
 	audit           = flag.Bool("audit", true, "also have the nodes keep baton's own record, for `baton audit`")
@@ -172,7 +173,9 @@ func play() {
 	var wg sync.WaitGroup
 	wg.Go(func() { c.nemesis(ctx) })
 	wg.Go(func() { c.directoryOutages(ctx) })
-	wg.Go(func() { newClient(c, *clients).misbehave(ctx) })
+	for i := range *badClients {
+		wg.Go(func() { newClient(c, -1-i).misbehave(ctx) })
+	}
 	wg.Go(func() {
 		for i := *clients + 1; *arrivals > 0 && ctx.Err() == nil; i++ {
 			wg.Go(func() { newClient(c, i).converse(ctx, "plain", "arrival") })

@@ -24,7 +24,7 @@ type bill struct {
 // readBills returns the lines of each X-Request-Id.
 func readBills() map[string][]bill {
 	bills := map[string][]bill{}
-	names, _ := filepath.Glob(file("usage/*/*.jsonl"))
+	names, _ := filepath.Glob(file("usage/*/usage-*.jsonl"))
 	for _, name := range names {
 		data, _ := os.ReadFile(name)
 		for line := range strings.Lines(string(data)) {

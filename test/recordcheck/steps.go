@@ -72,11 +72,11 @@ func (v *verdict) failed(x *run, at int64) bool {
 	return i > 0 && calls[i-1] == x.at
 }
 
-// inFailedCall reports whether a request was in a call that failed or hung between two times.
-func (v *verdict) inFailedCall(q *Request, from, to int64) bool {
+// inHungCall reports whether a request was in the call that ended a process between two times.
+func (v *verdict) inHungCall(q *Request, from, to int64) bool {
 	return slices.ContainsFunc(v.runs[seedOf(q)], func(x run) bool {
 		return x.at > from-1000*ms && x.at < to && slices.ContainsFunc(v.hits[x.proc.Pid], func(h Hit) bool {
-			return h.How == "failed" && h.From-x.at < 5*ms && v.failed(&x, h.From)
+			return h.How == "failed" && v.failed(&x, h.From) && v.failed(&x, v.r.Ended) && v.r.during(h.From, h.From, on(x.proc.Name, "hangcopy")) == nil
 		})
 	})
 }

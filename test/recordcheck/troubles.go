@@ -15,12 +15,12 @@ import (
 // This file has the faults of engines and disks.
 
 // engineTroubles are in the order of recmodel's signals, from firstSignal on.
-var engineTroubles = []string{"slowcall", "slowengine", "hang", "failcall", "crash", "slowcopy", "hangcopy", "failcopy"}
+var engineTroubles = []string{"slowcall", "slowengine", "hang", "failcall", "crash", "slowcopy", "hangcopy", "failcopy", "spin"}
 
 const firstSignal = 40
 
 func (j *injection) troubleEngine(p *proc, verb string) {
-	fatal := verb == "hang" || verb == "hangcopy" || verb == "crash"
+	fatal := slices.Contains([]string{"hang", "spin", "hangcopy", "crash"}, verb)
 	if fatal {
 		j.expect(p)
 		rec.add(func(r *Record) { r.Hits = append(r.Hits, Hit{Pid: p.pid, How: "crashed", From: now()}) })

@@ -21,6 +21,7 @@ const (
 	slowTransfer
 	hangTransfer
 	failTransfer
+	spinCall
 )
 
 type troubles struct {
@@ -30,7 +31,7 @@ type troubles struct {
 
 func watchSignals() *troubles {
 	t := &troubles{calls: make(chan os.Signal, 4), transfers: make(chan os.Signal, 4)}
-	signal.Notify(t.calls, slowCall, slowEngine, hangCall, failCall, crashCall)
+	signal.Notify(t.calls, slowCall, slowEngine, hangCall, failCall, crashCall, spinCall)
 	signal.Notify(t.transfers, slowTransfer, hangTransfer, failTransfer)
 	return t
 }
@@ -56,6 +57,11 @@ func (t *troubles) suffer(signals chan os.Signal) error {
 	case hangCall, hangTransfer:
 		noteFailure(0)
 		time.Sleep(time.Hour)
+	case spinCall:
+		noteFailure(0)
+		for rounds := uint64(1); rounds != 0; {
+			rounds++
+		}
 	case failCall, failTransfer:
 		noteFailure(0)
 		return errors.New("a passing fault")
