@@ -178,6 +178,7 @@ func (h *Holder) expireRetired(now clock.Time) {
 	h.cache.retired = slices.DeleteFunc(h.cache.retired, func(b *binding) bool {
 		if now >= b.workSince+lingerTime {
 			b.finished = true
+			h.stopSaving(b, now)
 			h.shed(b, now)
 		} else {
 			h.finishRetiring(b, now)

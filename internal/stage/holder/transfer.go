@@ -137,4 +137,5 @@ func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 	}
 	h.outgoing.takeBack(t)
 	h.unpin(t.binding())
+	h.finishRetiring(t.binding(), now)
 }
