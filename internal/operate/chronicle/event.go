@@ -11,6 +11,7 @@ const (
 	StageLost   Kind = "stage-lost"   // the leases of stages ended with no drain
 	GatewayLost Kind = "gateway-lost" // the same, of gateways
 	MemberDown  Kind = "member-down"  // members of the directory did not serve
+	NoDirectory Kind = "no-directory" // the gateway served on while the directory did not answer
 	Pause       Kind = "pause"        // the gateway itself did not run
 	NoLease     Kind = "no-lease"     // the gateway could not renew its lease
 	Outage      Kind = "outage"       // the gateway had no route for any request

@@ -137,7 +137,7 @@ func (e Event) causes(later Event, all []Event) bool {
 		return len(later.Subjects) == 1 && later.about(e.Gateway)
 	case Failover:
 		return later.Gateway == e.Gateway && !later.confirmed(all)
-	case NoLease, Outage, Unexplained:
+	case NoLease, NoDirectory, Outage, Unexplained:
 		return later.Gateway == e.Gateway
 	}
 	return false
@@ -257,6 +257,8 @@ func title(incident Incident, gateways string, subjects []Subject) string {
 		return "Lost " + describe(subjects, "gateways")
 	case MemberDown:
 		return "The directory ran without " + describe(subjects, "members")
+	case NoDirectory:
+		return "The directory did not answer " + gateways
 	case Pause:
 		return fmt.Sprintf("%s froze for %.1f s", gateways, float64(incident.Ended-incident.Began)/1000)
 	case NoLease:

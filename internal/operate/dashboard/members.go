@@ -21,17 +21,23 @@ func (d *Dashboard) watchMembers(ctx context.Context) {
 			return
 		}
 		members, _ := d.config.Status.Members(ctx) // after an error, none serves
-		if !slices.ContainsFunc(members, func(m etcd.MemberStatus) bool { return m.Serving }) {
-			return // that is the outage of the whole, or the gateway's own
-		}
-		for _, member := range members {
-			if member.Serving {
-				continue
-			}
+		for _, member := range membersAtFault(members) {
 			down[member.Name] = began
 			if since, again := before[member.Name]; again { // one look may have met an election, or the gateway's own pause
 				d.recorder.MemberDown(member.Name, member.Problem, since, time.Now())
 			}
 		}
 	})
+}
+
+// membersAtFault leaves out those that only wait for a quorum. If none answers, the fault may be the gateway's own.
+func membersAtFault(members []etcd.MemberStatus) []etcd.MemberStatus {
+	isSound := func(m etcd.MemberStatus) bool { return m.Serving }
+	if !slices.ContainsFunc(members, isSound) {
+		isSound = func(m etcd.MemberStatus) bool { return m.Answers }
+	}
+	if !slices.ContainsFunc(members, isSound) {
+		return nil
+	}
+	return slices.DeleteFunc(members, isSound)
 }

@@ -114,6 +114,9 @@ func (d *Dashboard) sample(now time.Time) {
 	if c.Trouble != "" && !starting {
 		d.recorder.Condition(c.Trouble, c.Reason, now, now)
 	}
+	if ridesOutOutage(stats) && ridesOutOutage(last.stats) { // one look may have met an election
+		d.recorder.Condition(chronicle.NoDirectory, "", now.Add(-stats.Node.OnJuryFor), now)
+	}
 	holders := gateway.Holders()
 	d.recorder.SetDivided(stats.Cells > 1)
 	d.recorder.Watch(holders, now) // so that it knows of each return that is noted
@@ -127,6 +130,10 @@ func (d *Dashboard) sample(now time.Time) {
 	c.Seconds = last.condition.Seconds // it is only appended to, so copies of the condition stay valid
 	c.Seconds = append(c.Seconds[max(len(c.Seconds)+1-timelineSeconds, 0):], latest)
 	last.condition = c
+}
+
+func ridesOutOutage(stats baton.GatewayStats) bool {
+	return stats.Node.OnJuryFor > 0 && stats.Node.LeaseLeft > 0
 }
 
 func servingStages(holders []baton.HolderView) (names []string) {

@@ -63,6 +63,7 @@ func (d *Dashboard) gather(ctx context.Context) state {
 		Now: time.Now().UnixMilli(), Gateway: gateway.Name(), Model: gateway.Spec().Name, Stages: gateway.Spec().Stages,
 		Cluster: report, Stale: err != nil, Missing: []string{}, Incidents: d.chronicle.Incidents(),
 	}
+	s.addGuests(gateway.View())
 	// A stage may have begun and ended its drain since the report was read.
 	s.markExited(slices.DeleteFunc(gateway.Holders(), func(h baton.HolderView) bool { return d.chronicle.Drained(h.Name, h.Epoch) }))
 	s.addMissing(d.chronicle.Missing())
@@ -96,6 +97,20 @@ func (d *Dashboard) ownReport(members []status.Process) status.Report {
 		}
 	}
 	return report
+}
+
+// addGuests adds the processes that a directory which has just come back does not list yet, in place of whoever had their addresses.
+func (s *state) addGuests(inUse []directory.Record) {
+	var guests []directory.Entry
+	addresses := map[string]bool{}
+	for _, record := range inUse {
+		if record.Epoch.Number == 0 && !s.Stale {
+			guests, addresses[record.Address] = append(guests, directory.Entry{Record: record}), true
+		}
+	}
+	isReplaced, unlisted := func(row status.Process) bool { return addresses[row.Address] }, status.Of(nil, guests)
+	s.Cluster.Endpoints = append(slices.DeleteFunc(s.Cluster.Endpoints, isReplaced), unlisted.Endpoints...)
+	s.Cluster.Gateways = append(slices.DeleteFunc(s.Cluster.Gateways, isReplaced), unlisted.Gateways...)
 }
 
 // markExited shows a crash a whole lease before the directory does.

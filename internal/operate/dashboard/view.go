@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -32,10 +33,14 @@ func (d *Dashboard) apply(changes []directory.Change) {
 		d.view.listings, d.view.recalled = map[string]*listing{}, false
 	}
 	now := time.Now()
+	inUse := sync.OnceValue(d.config.Gateway.View)
 	for _, tenant := range d.chronicle.Apply(changes, now) {
-		if listed := d.view.listings[tenant.Name]; listed != nil && tenant.Role == roster.Gateway {
+		switch listed := d.view.listings[tenant.Name]; {
+		case listed != nil && servesOn(listed.Record, inUse()):
+			d.chronicle.Excuse([]string{tenant.Name})
+		case listed != nil && tenant.Role == roster.Gateway:
 			go d.recordGatewayLoss(tenant, listed.Entry, now)
-		} else {
+		default:
 			d.recorder.Loss(tenant, 0, now)
 		}
 	}
@@ -49,6 +54,13 @@ func (d *Dashboard) apply(changes []directory.Change) {
 			d.view.listings[change.Name] = &listing{Entry: directory.Entry{Record: change.Record}}
 		}
 	}
+}
+
+// servesOn reports whether a process has lost only its name, and has kept its work under another or a new epoch.
+func servesOn(former directory.Record, inUse []directory.Record) bool {
+	return slices.ContainsFunc(inUse, func(r directory.Record) bool {
+		return r.Instance == former.Instance && r.Epoch != former.Epoch && r.Name != roster.Incoming(former.Name)
+	})
 }
 
 // recordGatewayLoss asks the gateway itself, since one that is frozen or cut off has cut no stream yet.

@@ -4,7 +4,7 @@
 import { counted, duration, element, fill, find, folded } from "./dom.js";
 
 /** The kinds that last, as opposed to those that happen at one moment. */
-const lasting = ["no-lease", "outage", "overload", "unexplained", "rebalancing", "member-down"];
+const lasting = ["no-lease", "outage", "overload", "unexplained", "rebalancing", "member-down", "no-directory"];
 
 /** @param {Incident} incident */
 function costOf({ kind, began, ended, cost: { moves, cut, held, longestWait, failed, refused } }) {
@@ -17,7 +17,7 @@ function costOf({ kind, began, ended, cost: { moves, cut, held, longestWait, fai
     failed && `${counted(failed, "request")} failed`,
     refused && `${counted(refused, "request")} refused`,
   ].filter(Boolean);
-  if (kind === "member-down") return parts.join(" · ");
+  if (kind === "member-down" || kind === "no-directory") return parts.join(" · ");
   if (kind === "stage-lost" && !moves) return "no stream was moved";
   if (kind === "gateway-lost" && !cut && !held) return "no streams known to be cut";
   return [...parts, ...(failed || cut || held ? [] : ["none failed"])].join(" · ");
