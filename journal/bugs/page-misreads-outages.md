@@ -12,4 +12,4 @@ The first try added only stages, and the page then said "no gateway is serving" 
 
 **Cost.** A new kind of event, to which an earlier release's page gives its general title.
 
-**Still wrong.** A gateway's crash in an outage is dated by the directory's return. Another gateway that became a guest may still be listed as lost. A member that restarts within two looks leaves no incident.
+**Still wrong.** A gateway's crash in an outage is dated by the directory's return. Its predecessor shows as unreachable for about 2 s after that return. Another gateway that became a guest may still be listed as lost. A member that restarts within two looks leaves no incident.
