@@ -165,12 +165,13 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 		p.Info.Replica = replica
 		return roster.StageName(spec.Name, replica, config.Stage)
 	}
+	enter := func(ctx context.Context) error { return p.Claim(ctx, config.Replica, name) }
 	if config.Replace {
-		err = p.Replace(ctx, config.Replica, name, func() error { return s.readiness.CheckForMove(p) })
-	} else {
-		err = p.Join(ctx, func(ctx context.Context) error { return p.Claim(ctx, config.Replica, name) })
+		enter = func(ctx context.Context) error {
+			return p.Replace(ctx, config.Replica, name, func() error { return s.readiness.CheckForMove(p) })
+		}
 	}
-	if err != nil {
+	if err := p.Join(ctx, enter); err != nil {
 		s.Drain()    // under a temporary name it may have work already
 		_ = p.Wait() // err says more
 		return nil, err
