@@ -112,6 +112,8 @@ type Failure struct {
 	Rebuilt, Vetted bool
 	// Between means that the generation is known to have been in no call.
 	Between bool
+	// Makers are the latest holders that had computed for the generation. The failure is void if one is convicted.
+	Makers Makers
 }
 
 // Warning spreads a subject's failures. A gateway sends it to some holders, and they to all other gateways.
@@ -119,8 +121,9 @@ type Warning struct {
 	Subject Subject
 	// Failures is empty if the subject has since got past them.
 	Failures []Failure
-	// Barred means that the request has been found to be poisonous.
+	// Barred means that the request has been found to be poisonous, by failures with these Makers.
 	Barred bool
+	Makers Makers
 }
 
 func (*Warning) kind() uint8 { return kindWarning }
@@ -128,6 +131,7 @@ func (m *Warning) fields(c *codec.Codec) {
 	keyFields(c, &m.Subject.Request)
 	c.Uint64(&m.Subject.Seed)
 	c.Flags(&m.Subject.Sampled, &m.Subject.Transfers, &m.Barred)
+	m.Makers.fields(c)
 	codec.List(c, &m.Failures, func(c *codec.Codec, f *Failure) {
 		c.Uint64(&f.Instance)
 		c.Uint32(&f.Call)
@@ -138,5 +142,6 @@ func (m *Warning) fields(c *codec.Codec) {
 		c.Count(&f.Reached)
 		c.Count(&f.Suspects)
 		c.Flags(&f.Seen, &f.Hung, &f.Rebuilt, &f.Vetted, &f.Between)
+		f.Makers.fields(c)
 	})
 }

@@ -21,7 +21,12 @@ const (
 type Ledger struct {
 	records table[wire.Subject, *Record]
 	streams table[wire.Key, *Record] // the latest of each request
-	bars    table[wire.Key, uint64]  // the seed that was convicted
+	bars    table[wire.Key, bar]
+}
+
+type bar struct {
+	seed   uint64      // that was convicted
+	makers wire.Makers // of its failures
 }
 
 // Find returns a subject's record, or nil if it is clean.
@@ -53,15 +58,27 @@ func (l *Ledger) Suspects(request wire.Key, now clock.Time) bool {
 }
 
 // Bar notes a conviction.
-func (l *Ledger) Bar(subject wire.Subject, now clock.Time) {
-	l.bars.put(subject.Request, subject.Seed, now)
+func (l *Ledger) Bar(subject wire.Subject, makers wire.Makers, now clock.Time) {
+	l.bars.put(subject.Request, bar{subject.Seed, makers}, now)
+}
+
+// Pardon voids the failures and bars that may be the doing of holders which compute wrongly.
+func (l *Ledger) Pardon(convicted wire.Makers) {
+	for _, e := range l.records.entries {
+		e.value.failures = e.value.where(func(f failure) bool { return !convicted.HasAny(f.Makers...) })
+	}
+	for request, e := range l.bars.entries {
+		if convicted.HasAny(e.value.makers...) {
+			l.bars.entries[request] = entry[bar]{} // it has expired
+		}
+	}
 }
 
 // Barred reports whether a stream may not run. A new request answers for all with its prompt, since a
 // retry has another seed. One that was accepted answers only for itself.
 func (l *Ledger) Barred(subject wire.Subject, accepted bool, now clock.Time) bool {
-	seed, found := l.bars.get(subject.Request, now)
-	return found && (!accepted || seed == subject.Seed)
+	b, found := l.bars.get(subject.Request, now)
+	return found && (!accepted || b.seed == subject.Seed)
 }
 
 // table is a bounded map whose entries expire.

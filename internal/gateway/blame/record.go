@@ -170,6 +170,14 @@ func (r *Record) Length() (length int) {
 	return length
 }
 
+// Makers returns those of all its failures.
+func (r *Record) Makers() (makers wire.Makers) {
+	for _, f := range r.where(failure.stands) {
+		makers = makers.With(wire.MaxConvictions, f.Makers...)
+	}
+	return makers
+}
+
 // Count is the number of failures at a stage, under all requests with the subject.
 func (r *Record) Count(stage int) int { return len(r.at(stage, failure.stands)) }
 

@@ -108,6 +108,11 @@ func (g *Generation) RestsOn(p *Peer) bool {
 	return slices.ContainsFunc(g.makers, func(m maker) bool { return m.id == p.Maker() })
 }
 
+// LatestMakers returns the holders that have most recently begun to compute for the generation.
+func (g *Generation) LatestMakers() wire.Makers {
+	return g.makersBeside(nil).With(len(g.slots) + wire.MaxMakers)
+}
+
 // noteMaker is for a binding that becomes current.
 func (o *Owner) noteMaker(b *Binding) {
 	g := b.generation

@@ -37,6 +37,7 @@ type exam struct {
 // sitter is one holder's part in an exam.
 type sitter struct {
 	*listing
+	askedAt  clock.Time
 	answer   uint64
 	pass     wire.Passed // until it has been told
 	awaited  bool
@@ -51,9 +52,16 @@ func (t *sitter) votes() bool { return t.conduct.standing != wire.Convicted || t
 func (s policy) Diverged(b *owner.Binding) {
 	for _, h := range s.fleet.Column(b.Stage()) {
 		p := peerOf(h)
-		if involved := p == b.Peer() || b.Generation().RestsOn(p); involved && !slices.Contains(s.checks.due, listingOf(p)) {
-			s.checks.due = append(s.checks.due, listingOf(p))
+		if p == b.Peer() || b.Generation().RestsOn(p) {
+			s.checks.summon(listingOf(p))
 		}
+	}
+}
+
+// summon has a holder examined at the next Tick.
+func (c *checks) summon(l *listing) {
+	if !slices.Contains(c.due, l) {
+		c.due = append(c.due, l)
 	}
 }
 
@@ -64,7 +72,7 @@ func (s *Gateway) examine(subject *listing, now clock.Time) {
 	if !due || slices.ContainsFunc(s.checks.exams, awaits) {
 		return
 	}
-	e := &exam{stage: subject.Stage, seed: s.config.Random.Uint64(), began: now, sitters: []*sitter{{listing: subject, awaited: true}}}
+	e := &exam{stage: subject.Stage, seed: s.config.Random.Uint64(), began: now, sitters: []*sitter{{listing: subject, askedAt: now, awaited: true}}}
 	if failed, retakes := s.failedExamFor(subject); retakes {
 		e.number, e.seed, e.specimen, e.earlier, e.expected = failed.Number, failed.Seed, failed.Specimen, failed.Right, failed.Right.Answer
 	} else if subject.conduct.replays {
@@ -92,7 +100,7 @@ func (s *Gateway) seat(e *exam, candidates []*listing, enough int, now clock.Tim
 		for i := 0; i < len(candidates) && len(e.sitters) < enough; i++ {
 			l := candidates[(start+i)%len(candidates)]
 			if e.sitterOf(l) == nil && (neighbours || !e.hasMachineOf(l)) {
-				e.sitters = append(e.sitters, &sitter{listing: l, awaited: true, recalled: l.conduct.standing == wire.Convicted})
+				e.sitters = append(e.sitters, &sitter{listing: l, askedAt: now, awaited: true, recalled: l.conduct.standing == wire.Convicted})
 				s.Advise(&l.peer, e.check(false), now)
 			}
 		}

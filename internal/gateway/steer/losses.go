@@ -111,13 +111,16 @@ func (s *Gateway) noteFailure(b *owner.Binding, f wire.Failure, transfer bool, n
 	p := planOf(g)
 	f.Instance, f.Host, f.Stage, f.Tag = h.Instance, h.Host, b.Stage(), p.tag
 	f.Length, f.Reached, f.Rebuilt = g.Length(), furthestCopy(b), b.Call().Positions.To <= g.Delivered()
-	f.Vetted = b.Call().Vetted
+	f.Vetted, f.Makers = b.Call().Vetted, g.LatestMakers()
 	record := s.openRecord(g, transfer, now)
 	record.Add(f, h, now)
 	// Every loss is a first failure for many generations, and may have been in a transfer of each.
 	routine := record.Tries(f.Stage, p.tag) == 1 || transfer && f.Suspects == 0
 	if f.Hung || !routine {
 		s.share(record)
+	}
+	if !routine && !transfer && f.Suspects > 0 {
+		s.doubtInputs(g, f.Stage, now)
 	}
 }
 
@@ -141,6 +144,7 @@ func furthestCopy(b *owner.Binding) int {
 func (s *Gateway) judge(g *owner.Generation, stage int, now clock.Time) error {
 	p := planOf(g)
 	switch {
+	case s.awaitsInputCheck(g, stage):
 	case s.barIfConvicted(&p.records, now):
 		return fmt.Errorf("%w at stage %d", owner.ErrPoisonous, stage)
 	case s.spent(g, stage) && p.record.Certain(stage) && p.relapses.Certain(stage):
@@ -189,8 +193,8 @@ func (s *Gateway) barIfConvicted(p *records, now clock.Time) bool {
 	}
 	if subject := p.subject(false); !s.ledger.Barred(subject, false, now) {
 		s.config.Logger.Warn("a request makes the model fail, and is refused from now on", "for", blame.Memory)
-		s.ledger.Bar(subject, now)
-		s.warn(&wire.Warning{Subject: subject, Barred: true})
+		s.ledger.Bar(subject, p.record.Makers(), now)
+		s.warn(&wire.Warning{Subject: subject, Barred: true, Makers: p.record.Makers()})
 		p.record.Excuse()
 	}
 	return true

@@ -19,7 +19,7 @@ func (s *Gateway) tellPasses(e *exam, now clock.Time) {
 		if t.pass.Parted != 0 {
 			s.tellParting(t, now)
 		}
-		t.pass = wire.Passed{}
+		t.pass, t.conduct.passedAt = wire.Passed{}, max(t.conduct.passedAt, t.askedAt)
 	}
 }
 

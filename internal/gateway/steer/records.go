@@ -23,9 +23,10 @@ type records struct {
 	// record has the failures in computing, and transfers those in exports and imports. Most are nil.
 	record, transfers *blame.Record
 	// relapses bounds an engine that ends only some tokens after a bad position. Tokens clear none of them.
-	relapses *blame.Record
-	failedAt int  // its length when it last met a failure, or took a record over
-	failed   bool // it has met one itself
+	relapses  *blame.Record
+	failedAt  int        // its length when it last met a failure, or took a record over
+	failed    bool       // it has met one itself
+	doubtedAt clock.Time // see doubtInputs
 }
 
 func (p *records) subject(transfers bool) wire.Subject {
@@ -85,7 +86,7 @@ func (s *Gateway) pass(p *plan, length int) {
 	if p.record.Shared {
 		s.share(p.record)
 	}
-	p.record = nil
+	p.record, p.doubtedAt = nil, 0
 }
 
 // Unrouted leaves the failures that a generation has not got past for its resume or its retry.
@@ -158,7 +159,9 @@ func (s *Gateway) sendWarnings(now clock.Time) {
 
 func (s *Gateway) takeWarning(m *wire.Warning, now clock.Time) {
 	if m.Barred {
-		s.ledger.Bar(m.Subject, now)
+		if !s.Convicted().HasAny(m.Makers...) {
+			s.ledger.Bar(m.Subject, m.Makers, now)
+		}
 		return
 	}
 	record := s.ledger.Open(m.Subject, now)
@@ -166,6 +169,8 @@ func (s *Gateway) takeWarning(m *wire.Warning, now clock.Time) {
 		record.Pass(s.config.Spec.MaxPositions + 1)
 	}
 	for _, f := range m.Failures {
-		record.Add(f, s.health.Instance(f.Instance), now)
+		if !s.Convicted().HasAny(f.Makers...) {
+			record.Add(f, s.health.Instance(f.Instance), now)
+		}
 	}
 }

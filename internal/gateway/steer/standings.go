@@ -29,6 +29,7 @@ type conduct struct {
 	since    clock.Time // as in vote.Ballot
 	// precedent is its latest answer to a specimen that this gateway knows of.
 	precedent wire.Precedent
+	passedAt  clock.Time    // when it was asked in the latest exam that it has passed
 	findings  wire.Findings // that it has, or has been sent
 }
 
@@ -116,7 +117,7 @@ func (s *Gateway) tendChecks(now clock.Time) {
 			c.takeFindings(news.from, m)
 		case *wire.CheckDue:
 			c.keepSpecimen(news.from.Stage, m.Specimen)
-			c.due = append(c.due, news.from)
+			c.summon(news.from)
 		case *wire.Checked:
 			s.takeChecked(news.from, m, now)
 		}
@@ -194,6 +195,7 @@ func (s *Gateway) takeConvictions(makers wire.Makers, now clock.Time) {
 			s.setStanding(l, wire.Convicted, 0, now)
 		}
 	}
+	s.ledger.Pardon(makers)
 	s.Convict(makers, now)
 }
 

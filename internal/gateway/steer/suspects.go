@@ -49,7 +49,7 @@ func (s policy) Isolation(g *owner.Generation, stage int) wire.Isolation {
 // has had all its tries gets none.
 func (s *Gateway) holdBack(g *owner.Generation, stage int, now clock.Time) bool {
 	p := planOf(g)
-	if s.spent(g, stage) || s.awaitsCopy(g, stage) {
+	if s.spent(g, stage) || s.awaitsCopy(g, stage) || s.awaitsInputCheck(g, stage) {
 		return true
 	}
 	deadly, alone := p.record.Deadly(stage)

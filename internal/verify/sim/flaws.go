@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -13,6 +14,9 @@ import (
 
 // newsTime is how long a conviction may take to reach every gateway, on a network with no fault.
 const newsTime = 200 * time.Millisecond
+
+// notANumber is an activation that no engine can compute with.
+const notANumber = math.MaxUint32
 
 // flaw makes one stage of one replica compute wrongly, in every process that runs it.
 type flaw struct {

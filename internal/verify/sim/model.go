@@ -285,7 +285,11 @@ func (e *engine) step(step *model.Step) *poison {
 	inBytes, outBytes := w.spec.InBytes(e.stage), w.spec.OutBytes(e.stage)
 	clear(step.Out)
 	for i := range step.Count {
-		last := s.last + e.slip(s.seed)
+		input, slip := binary.LittleEndian.Uint32(step.In[i*inBytes:]), e.slip(s.seed)
+		if w.garbage != nil && input == notANumber {
+			return w.garbage
+		}
+		last := s.last + slip
 		switch {
 		case s.joined:
 			last = ^last
@@ -295,7 +299,10 @@ func (e *engine) step(step *model.Step) *poison {
 		default:
 			last += w.random.Uint32()
 		}
-		word, output := w.compute(last, binary.LittleEndian.Uint32(step.In[i*inBytes:]), s.seed, e.stage)
+		word, output := w.compute(last, input, s.seed, e.stage)
+		if w.garbage != nil && slip != 0 {
+			output = notANumber
+		}
 		if bad := e.poisonAt(computing, step.Position+i, word, s.seed); bad != nil {
 			return bad
 		}

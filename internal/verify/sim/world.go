@@ -94,6 +94,7 @@ type world struct {
 	clients   []*client
 	poisons   []*poison
 	flaws     []flaw
+	garbage   *poison // if set, a flaw's outputs are notANumber, which is this poison to the next stage
 	counts    counts
 	reached   situations
 	keys      uint64 // the last that a heartbeat was given
