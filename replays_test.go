@@ -144,3 +144,32 @@ func TestEnginesThatNeverRepeatThemselvesServeOnlyBesideTheirLike(t *testing.T) 
 		eventually(t, 10*time.Second, "that peer is ready", func() bool { return first.Ready() == nil })
 	}
 }
+
+// The last stage has served no request, and its sampler fails on the first.
+func TestARequestThatFailsBringsNoInputThatHasNotWorked(t *testing.T) {
+	t.Parallel()
+	const prompt = 100
+	sound := counting(t, never)
+	c := newClusterOf(t, scripted{2, func(stage int, step *model.Step) {
+		sound.run(stage, step)
+		if stage == 1 && step.Position+step.Count >= step.PromptLength {
+			if step.PromptLength != 1 && step.PromptLength != prompt {
+				t.Errorf("the sampler got a prompt of %d", step.PromptLength)
+			}
+			panic("a bad grammar")
+		}
+	}}, 0)
+	c.startStage(baton.StageConfig{})
+	last := c.startStage(baton.StageConfig{Stage: 1})
+	gateway := c.startGateway(baton.GatewayConfig{})
+	for _, length := range []int{1, prompt} {
+		stream, err := gateway.Generate(t.Context(), baton.Request{Prompt: slices.Repeat([]baton.Token{100}, length), MaxTokens: 2})
+		must(t, err)
+		for _, err := range stream.Tokens() {
+			if err == nil || errors.Is(err, baton.ErrStalled) {
+				t.Fatalf("a prompt of %d got %v", length, err)
+			}
+		}
+	}
+	eventually(t, 10*time.Second, "the stage is ready", func() bool { return last.Ready() == nil })
+}

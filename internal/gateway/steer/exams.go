@@ -78,8 +78,14 @@ func (s *Gateway) examine(subject *listing, now clock.Time) {
 	} else if subject.conduct.replays {
 		e.specimen, e.expected = s.specimenFor(subject, now)
 	}
+	tries := func(other *exam) bool {
+		return other.stage == e.stage && other.untried() && sameRequest(other.specimen, e.specimen)
+	}
+	if e.untried() && slices.ContainsFunc(s.checks.exams, tries) {
+		return
+	}
 	s.Advise(&subject.peer, e.check(false), now)
-	if subject.conduct.awaitsEntry() { // it would get in with no comparison if its peers were lost meanwhile
+	if subject.conduct.awaitsEntry() && !e.untried() { // it would get in with no comparison if its peers were lost meanwhile
 		s.askPanel(e, now)
 	}
 	s.checks.exams = append(s.checks.exams, e)
@@ -204,6 +210,9 @@ func (s *Gateway) advance(e *exam, now clock.Time) {
 	s.judgeEntry(e, !waits() || e.late(now), now)
 	s.tellPasses(e, now)
 	if !waits() {
+		if s.seemsFatal(e) {
+			s.checks.courts[e.stage].fatal = e
+		}
 		s.checks.exams = slices.DeleteFunc(s.checks.exams, func(other *exam) bool { return other == e })
 	}
 }

@@ -17,6 +17,7 @@ type court struct {
 	findings wire.Findings
 	program  string        // of the holders that they are about
 	specimen wire.Specimen // the latest
+	fatal    *exam         // the latest whose specimen may have ended an engine
 	open     bool          // there is news to count, or a holder that is not admitted
 	lost     []lostVoter
 	drained  bool // the last winner to leave was drained, and none has been admitted since

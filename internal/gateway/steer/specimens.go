@@ -16,6 +16,28 @@ func (c *checks) keepSpecimen(stage int, specimen wire.Specimen) {
 	}
 }
 
+// sameRequest allows for holders that have cut a prompt into other calls.
+func sameRequest(a, b wire.Specimen) bool {
+	common := min(len(a.Inputs), len(b.Inputs))
+	a.Inputs, b.Inputs = a.Inputs[:common], b.Inputs[:common]
+	return a == b
+}
+
+// untried reports whether no engine is known to have replayed the exam's specimen. A replay is not quite the call
+// that has worked, since it also exports, so only one engine at a time gets such a specimen.
+func (e *exam) untried() bool { return e.specimen.Exists() && e.expected == 0 && !e.hasPanel }
+
+// latestSpecimen returns none if the engine that first replayed it has not been heard of since.
+func (s *Gateway) latestSpecimen(stage int) wire.Specimen {
+	c := &s.checks.courts[stage]
+	if e := c.fatal; e != nil && sameRequest(e.specimen, c.specimen) && s.seemsFatal(e) {
+		return wire.Specimen{}
+	}
+	return c.specimen
+}
+
+func (s *Gateway) seemsFatal(e *exam) bool { return e.untried() && !s.mayAnswer(e.sitters[0].listing) }
+
 func (s *Gateway) takePrecedent(l *listing, m *wire.Precedent) {
 	l.conduct.precedent = *m
 	s.checks.keepSpecimen(l.Stage, m.Specimen)
@@ -23,12 +45,13 @@ func (s *Gateway) takePrecedent(l *listing, m *wire.Precedent) {
 
 // specimenFor gives a newcomer one that a peer has already answered, so that it can be compared though all are silent.
 func (s *Gateway) specimenFor(subject *listing, now clock.Time) (specimen wire.Specimen, answer uint64) {
+	specimen = s.latestSpecimen(subject.Stage)
 	var peers []*listing
-	if subject.conduct.awaitsEntry() {
+	if subject.conduct.awaitsEntry() || !specimen.Exists() {
 		peers = slices.DeleteFunc(s.winners(subject.Stage, now), func(l *listing) bool { return l.conduct.precedent.Answer == 0 })
 	}
 	if len(peers) == 0 {
-		return s.checks.courts[subject.Stage].specimen, 0
+		return specimen, 0
 	}
 	p := peers[s.config.Random.IntN(len(peers))].conduct.precedent
 	return p.Specimen, p.Answer
@@ -36,7 +59,7 @@ func (s *Gateway) specimenFor(subject *listing, now clock.Time) (specimen wire.S
 
 // admitIfNoSpecimen lets a new fleet take its first request. Each holder asks for a check once it has begun one.
 func (s *Gateway) admitIfNoSpecimen(l *listing, now clock.Time) {
-	if !s.checks.courts[l.Stage].specimen.Exists() && l.conduct.standing == wire.Unjudged && !s.awaitsElder(l) {
+	if specimen, _ := s.specimenFor(l, now); !specimen.Exists() && l.conduct.standing == wire.Unjudged && !s.awaitsElder(l) {
 		s.rule(l, wire.Admitted, now)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/base/guard"
+	"fernhollow.example/baton/internal/stage/warmup"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
@@ -88,11 +89,29 @@ func (h *Holder) nextOwnCall(now clock.Time) ownCall {
 	return h.nextProbeCall(now)
 }
 
-// newCanary returns a step that a working engine can compute.
+// newCanary returns a step that the engine has computed before. If there is none, it makes no call.
 func (h *Holder) newCanary() *canaryStep {
-	step := model.Step{Count: 1, PromptLength: max(h.engine.goodPrompt, 1), In: make([]byte, h.inBytes), Out: make([]byte, h.outBytes)}
-	copy(step.In, h.engine.goodInput)
-	return &canaryStep{step, h.engine.goodSampling}
+	in, prompt, sampling := h.goodStep()
+	return &canaryStep{model.Step{Count: 1, PromptLength: prompt, In: in, Out: make([]byte, h.outBytes)}, sampling}
+}
+
+// goodStep returns the first position of a request, a replay or the warm-up. The input is nil if none has worked.
+func (h *Holder) goodStep() (in []byte, prompt int, sampling model.Sampling) {
+	switch e, replayed := &h.engine, &h.probes.first; {
+	case e.goodInput != nil:
+		return bytes.Clone(e.goodInput), e.goodPrompt, e.goodSampling
+	case h.probes.firstAnswer != 0:
+		return []byte(replayed.Inputs[:h.inBytes]), replayed.PromptLength, replayed.Sampling
+	case h.config.WarmUpPace > 0:
+		return warmup.FirstPosition(h.config.Spec, h.config.Stage), 1, sampling
+	}
+	return nil, 0, sampling
+}
+
+// vets reports whether the job's step comes just after a canary's call.
+func (j *Job) vets() bool {
+	canary, ok := j.vetting.(*canaryStep)
+	return ok && canary.In != nil
 }
 
 type canaryStep struct {
@@ -101,6 +120,9 @@ type canaryStep struct {
 }
 
 func (c *canaryStep) run(engine model.Engine) error {
+	if c.In == nil {
+		return nil
+	}
 	c.State = engine.NewState(c.sampling)
 	defer c.State.Close()
 	return engine.Run([]model.Step{c.Step})
@@ -168,7 +190,7 @@ func (h *Holder) announce(least wire.Level) {
 	}
 	for i, b := range job.bindings {
 		if step := &job.steps[i]; named(i) {
-			h.tellCall(b, wire.InCall{Steps: count, Vetted: job.vetting != nil, Positions: wire.Span{From: step.Position, To: step.Position + step.Count}})
+			h.tellCall(b, wire.InCall{Steps: count, Vetted: job.vets(), Positions: wire.Span{From: step.Position, To: step.Position + step.Count}})
 		}
 	}
 	for i := range job.transfers {

@@ -165,6 +165,7 @@ func (c probeCall) finish(h *Holder, err error, now clock.Time) {
 	p, took := &h.probes, now-h.job.startedAt
 	if errors.Is(err, model.ErrEngineLost) { // any other error may be the input's fault
 		h.engine.fail(err)
+		return // a reply would have the input given to its peers
 	}
 	p.spent, h.stats.Checking = p.spent+took, h.stats.Checking+took
 	digest, done := c.probe.Answer()

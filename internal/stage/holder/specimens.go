@@ -12,6 +12,10 @@ import (
 const specimenBytes = 128 << 10
 
 type specimens struct {
+	// candidate is the start of a request that has yet to show that it can be replayed.
+	candidate   wire.Specimen
+	candidateOf *binding
+
 	latest wire.Specimen
 	fresh  bool // latest has yet to be used
 	// first is the first that the engine has computed twice with the same answer.
@@ -22,24 +26,34 @@ type specimens struct {
 func (h *Holder) replays() bool { return h.config.Sample != nil && h.config.Sample.Replays }
 
 // takeSpecimen keeps the start of a request from a call that has worked, if the next check needs one.
+// A last stage's replay chooses tokens, so there it waits until the request's own sampling has worked too.
 func (h *Holder) takeSpecimen(job *Job, now clock.Time) {
 	p := &h.probes
 	if p.fresh || !h.replays() {
 		return
 	}
-	for i := range job.steps {
+	for i, b := range job.bindings {
 		step := &job.steps[i]
-		if step.Position > 0 {
-			continue
+		proven := !h.isLast() || step.Position+step.Count >= step.PromptLength
+		if step.Position == 0 && (proven || p.candidateOf == nil || p.candidateOf.state == nil) {
+			count := min(step.Count, warmup.MaxPositions, max(specimenBytes/h.inBytes, 1))
+			p.candidateOf = b
+			p.candidate = wire.Specimen{Sampling: b.sampling, PromptLength: step.PromptLength, Inputs: string(step.In[:count*h.inBytes])}
 		}
-		count := min(step.Count, warmup.MaxPositions, max(specimenBytes/h.inBytes, 1))
-		untried := !p.latest.Exists() && !p.first.Exists() && len(p.waiting) == 0
-		p.latest = wire.Specimen{Sampling: job.bindings[i].sampling, PromptLength: step.PromptLength, Inputs: string(step.In[:count*h.inBytes])}
-		if p.fresh = true; untried { // the holder was admitted with nothing to compare it on
-			p.dueAt = now
-			h.tellOwners(h.judged(now), nil)
+		if proven && b == p.candidateOf {
+			h.keepCandidate(now)
+			return
 		}
-		return
+	}
+}
+
+func (h *Holder) keepCandidate(now clock.Time) {
+	p := &h.probes
+	untried := !p.latest.Exists() && !p.first.Exists() && len(p.waiting) == 0
+	p.latest, p.fresh, p.candidateOf = p.candidate, true, nil
+	if untried { // the holder was admitted with nothing to compare it on
+		p.dueAt = now
+		h.tellOwners(h.judged(now), nil)
 	}
 }
 

@@ -95,6 +95,11 @@ func newRehearsal(engine model.Engine, spec model.Spec, stage int) *rehearsal {
 	return r
 }
 
+// FirstPosition returns the input with which a warm-up begins.
+func FirstPosition(spec model.Spec, stage int) []byte {
+	return newRehearsal(nil, spec, stage).inputs(1)
+}
+
 func (r *rehearsal) promptLength() int {
 	return min(promptPositions, r.limits.Positions, r.spec.MaxPositions-1)
 }

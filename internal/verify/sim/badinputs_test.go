@@ -26,7 +26,7 @@ func TestAWrongMachinesOutputIsNotHeldAgainstTheRequest(t *testing.T) {
 		c := s.streaming(20)
 		s.garble(c, effect, nil)
 		s.expectMiscomputed(c)
-		s.expect(s.exits <= 2, "it ended %d processes", s.exits)
+		s.expect(s.exits <= 2 || effect == exits && s.exits == 3, "it ended %d processes", s.exits)
 		again := s.retry(c, 7)
 		s.runFor(5 * time.Second)
 		s.expect(len(again.request.Seen) > 0 && again.refusals == 0, "sent again, it got %d refusals and %v", again.refusals, again.err)

@@ -105,7 +105,7 @@ var checksMutants = []policyMutant{
 		{"gateway/steer/entry.go", "s.knownFindings(stage)", "s.knownFindings(stage)[:0]"},
 	}},
 	{"a newcomer's peers are asked at once", "TestAPeerThatIsLostDuringANewcomersCheckStillKeepsItOut", []patch{
-		{"gateway/steer/exams.go", "if subject.conduct.awaitsEntry() {", "if false {"},
+		{"gateway/steer/exams.go", "if subject.conduct.awaitsEntry() && !e.untried() {", "if false {"},
 	}},
 	{"a silent peer's earlier answer", "TestSilentPeersLetNoWrongNewcomerIn", []patch{
 		{"gateway/steer/entry.go", " && e.expected == 0", ""},
