@@ -20,16 +20,17 @@ var (
 
 // Client is one holder's connection to one relay. It dials when it needs to.
 type Client struct {
-	address string
+	address func() string
 	tls     *tls.Config
 
 	mu     sync.Mutex // held for a whole exchange
 	conn   net.Conn
+	dialed int
 	closed bool
 }
 
 // NewClient returns a client for a member's client address. The TLS configuration may be nil.
-func NewClient(address string, config *tls.Config) *Client {
+func NewClient(address func() string, config *tls.Config) *Client {
 	return &Client{address: address, tls: config}
 }
 
@@ -51,7 +52,7 @@ func (c *Client) Renew(renewal Renewal) (Reply, error) {
 	if reply[0] != held && reply[0] != gone {
 		return Reply{}, errFailed
 	}
-	return Reply{Held: reply[0] == held, Revision: int64(binary.BigEndian.Uint64(reply[1:]))}, nil
+	return Reply{Held: reply[0] == held, Revision: int64(binary.BigEndian.Uint64(reply[1:])), Connection: c.dialed}, nil
 }
 
 func (c *Client) exchange(renewal Renewal, reply []byte) error {
@@ -62,6 +63,7 @@ func (c *Client) exchange(renewal Renewal, reply []byte) error {
 			return err
 		}
 		c.conn, frame = conn, []byte(Greeting)
+		c.dialed++
 	}
 	if err := c.conn.SetDeadline(time.Now().Add(dial.Patience)); err != nil {
 		return err
@@ -75,7 +77,7 @@ func (c *Client) exchange(renewal Renewal, reply []byte) error {
 
 // connect leaves the TLS handshake to the first write.
 func (c *Client) connect() (net.Conn, error) {
-	conn, err := dial.Member(context.Background(), c.address)
+	conn, err := dial.Member(context.Background(), c.address())
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +87,7 @@ func (c *Client) connect() (net.Conn, error) {
 	}
 	config := dial.WithPass(c.tls, dial.Urgent, dial.GRPC)
 	if config.ServerName == "" {
-		config.ServerName, _, _ = net.SplitHostPort(c.address) // it has just been dialled
+		config.ServerName, _, _ = net.SplitHostPort(c.address()) // it has just been dialled
 	}
 	return tls.Client(conn, config), nil
 }
