@@ -230,6 +230,7 @@ type Remnant struct {
 	For, FirmFor        time.Duration // after FirmFor, they may make way for other work
 	Cut, Replaced       bool          // its stream was, or else its binding
 	InNotes             NoteLog       // see KeepsNotes
+	Makers              Makers        // as in [Copy]
 }
 
 func (*Remnant) kind() uint8 { return kindRemnant }
@@ -245,6 +246,7 @@ func (m *Remnant) fields(c *codec.Codec) {
 	c.Span(&m.For)
 	c.Span(&m.FirmFor)
 	c.Flags(&m.Cut, &m.Replaced)
+	m.Makers.fields(c)
 	m.InNotes.fields(c)
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** A generation kept only its latest makers, 19 with one stage. A stage's state kept 16, so the stream's cached prefix outlived the conviction too.
 
-**Fix.** Forgotten is not innocent. A generation names up to 512 makers, which is what a cursor always had room for. A list that overflows gets a mark that stands for any machine. Any conviction then ends that stream, and state with the mark is not cached.
+**Fix.** Forgotten is not innocent. A generation names up to 512 makers, which is what a cursor always had room for. A list that overflows gets a mark that stands for any machine. Any conviction then ends that stream, and state with the mark is not cached. Results that a drain hands on now carry their makers too, which was found by reading and has no test.
 
 **Tests.** `TestManyMovesHideNoWrongMachine` and `TestAStreamWithTooManyMakersAnswersForEveryConviction`.
 

@@ -6,9 +6,9 @@
 
 **Cause.** A stage waited 100 times as long as each probe had taken, to keep checks to 1% of its time. It also refused its peers' exams meanwhile. Two slow probes made a debt of minutes.
 
-**Fix.** A probe is charged for what it costs that engine when well: at most twice the quickest that it has shown. A debt from a slower time is dropped when it shows that it is quicker.
+**Fix.** A probe is charged for what it costs that engine when well: at most twice the quickest that it has shown. A debt from a slower time is dropped when a probe or a request's call shows that it is quicker.
 
-**Test.** `TestASlowSpellPutsNoCheckOff`.
+**Tests.** `TestASlowSpellPutsNoCheckOff` and `TestASlowStartPutsNoCheckOff`.
 
 **Cost.** An engine that has turned slow is checked as often as before, so checks then take more than 1% of its time.
 

@@ -54,6 +54,9 @@ func (j *Job) Prepare(engine model.Engine) {
 
 // Begin starts the steps of a prepared job that are still allowed, and takes the others out. Run must follow at once.
 func (h *Holder) Begin(job *Job, now clock.Time) {
+	if job.vetting != nil {
+		job.vettingTook = now - job.startedAt
+	}
 	leased := h.links.Leased(now)
 	for i, b := range slices.Backward(job.bindings) {
 		allowed := leased && b.owner != nil && b.id == job.ids[i] && (b.rebuilds() || b.owner.covers(now))

@@ -30,7 +30,8 @@ var (
 // engineRecord is what the holder has seen of its engine.
 type engineRecord struct {
 	// canaries is how many of the next calls are canaries, since a call has failed.
-	canaries int
+	canaries     int
+	canariesTook time.Duration
 	// goodInput is a first position that the engine has computed, or nil. A made-up one could fail by itself,
 	// and so could this one under another sampling than goodSampling, or as the end of a shorter prompt than goodPrompt.
 	goodInput    []byte
@@ -60,9 +61,9 @@ func (h *Holder) callFailed(err error, bindings int) wire.Dropped {
 		h.engine.fail(err)
 	}
 	if h.engine.failure == nil {
-		// One would seldom catch an engine that fails now and then. Streams wait meanwhile, so a slow engine gets few.
+		// One would seldom catch an engine that fails now and then.
 		const most = 32
-		h.engine.canaries = int(min(checkEvery/max(h.costs.Run.Of(1), 1)+1, most))
+		h.engine.canaries, h.engine.canariesTook = most, 0
 	}
 	return wire.Dropped{Cause: wire.ModelFailed, Call: uint32(h.stats.FailedCalls)}
 }
@@ -128,8 +129,11 @@ func (c *canaryStep) run(engine model.Engine) error {
 	return engine.Run([]model.Step{c.Step})
 }
 
-func (*canaryStep) finish(h *Holder, err error, _ clock.Time) {
+func (*canaryStep) finish(h *Holder, err error, now clock.Time) {
 	h.engine.canaries--
+	if h.engine.canariesTook += now - h.job.startedAt; h.engine.canariesTook > checkEvery {
+		h.engine.canaries = 0 // streams wait meanwhile, so a slow engine gets few
+	}
 	if err != nil {
 		h.engine.canaries = 0
 		h.engine.fail(fmt.Errorf("%w: %w", ErrBroken, err))

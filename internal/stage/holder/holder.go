@@ -172,7 +172,7 @@ func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 // Start gives the holder the links of a new instance.
 func (h *Holder) Start(links *link.Table) {
 	h.links = links
-	h.judgement.instances = h.judgement.instances.With(wire.MaxMakers, uint32(links.Instance()))
+	h.judgement.instances = h.judgement.instances.With(maxInstances, uint32(links.Instance()))
 	h.judgement.ledger.Start(uint32(links.Instance()))
 	h.cpu.wait = 0 // or the freeze that ended the last instance would count
 }

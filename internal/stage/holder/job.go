@@ -35,12 +35,13 @@ type Job struct {
 	vetted     atomic.Bool // the engine has passed that
 	err        error       // of the steps, or of the canary
 
+	vettingTook            time.Duration
 	open                   bool       // verbs may add to it
 	preparing              bool       // see begin.go
 	positions, transferred int        // of steps, and of transfers
 	level                  wire.Level // the highest of its steps
 	watched                bool       // owners are told of it before it runs
-	untimed                bool       // it has a canary too, or the process was frozen meanwhile
+	untimed                bool       // a step was withdrawn, or the process was frozen meanwhile
 	outlastedOwner         bool       // one became absent while it ran
 	expected               time.Duration
 	startedAt              clock.Time
@@ -147,7 +148,7 @@ func (h *Holder) Next(now clock.Time) (job *Job, tick bool) {
 		job.open = false
 	}
 	if job.level == wire.Vetted {
-		job.vetting, job.untimed = h.newCanary(), true
+		job.vetting = h.newCanary()
 	}
 	if job.watched { // the call may end the process
 		h.announce(wire.Announced)
@@ -185,7 +186,7 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 	h.announceEnd()
 	h.freeUnattended(job, now)
 	h.evictBatch(0, now)
-	h.scheduler.Finished(took, failed || job.untimed, now)
+	h.scheduler.Finished(took-job.vettingTook, failed || job.untimed, now)
 	clear(job.closing)
 	clear(job.transfers)
 	clear(job.steps)
@@ -203,6 +204,7 @@ func (h *Holder) finishSteps(job *Job, now clock.Time) {
 	} else {
 		h.callWorked(&job.steps[0], job.bindings[0].sampling)
 		h.takeSpecimen(job, now)
+		h.probes.noteCall(now-job.startedAt, now)
 	}
 	culprit := -1
 	if blamed, ok := errors.AsType[*model.StepError](job.err); ok && blamed.Index >= 0 && blamed.Index < len(job.steps) {

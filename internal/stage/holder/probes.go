@@ -89,6 +89,11 @@ func (h *Holder) putOffCheck(now clock.Time) {
 // mostCharge keeps a slow spell or a pause from stopping checks for a hundred times as long.
 func (p *probes) mostCharge() time.Duration { return 2 * p.quickest }
 
+// noteCall takes the time of a request's call. No probe needs more than one such call for each position.
+func (p *probes) noteCall(took time.Duration, now clock.Time) {
+	p.notePace(warmup.MaxPositions*took, now)
+}
+
 // notePace takes a time in which the engine can compute a probe, and drops what it was charged for being slower.
 func (p *probes) notePace(took time.Duration, now clock.Time) {
 	if took <= 0 || p.quickest != 0 && took >= p.quickest {

@@ -53,6 +53,7 @@ func (h *Holder) sendRemnant(s *link.Session, r remnant, now clock.Time) {
 		h.coder.SendWith(s, &wire.Remnant{
 			Stage: h.config.Stage, Binding: b.id, Generation: b.generation, Tag: b.tag, Prompt: b.prompt, Seen: b.seen, Length: length,
 			For: max(r.until-now, 0), FirmFor: max(r.firmUntil-now, 0), Cut: b.cut, Replaced: b.replaced, First: first, InNotes: b.inNotes,
+			Makers: b.makers,
 		}, payload)
 		h.windowOf(s).sent += len(payload)
 	}
@@ -70,13 +71,14 @@ func (h *Holder) takeRemnant(s *link.Session, m *wire.Remnant, payload []byte, n
 	if err != nil {
 		return err
 	}
-	if h.draining || !h.makeRoom(remnantOverhead+2*int64(len(payload)), now) {
+	makers := withSender(m.Makers, s)
+	if h.draining || h.tainted(makers) || !h.makeRoom(remnantOverhead+2*int64(len(payload)), now) {
 		h.coder.Send(s, &wire.Inherited{Ref: wire.Ref{Binding: m.Binding}, Declined: true})
 		return nil
 	}
 	b := h.newBinding(&wire.Bind{Tag: m.Tag, Prompt: m.Prompt, Known: m.Length, Positions: m.Length})
 	b.id, b.generation, b.seen = wire.Key{m.Binding, h.links.Instance()}.Next(nil)[0], m.Generation, m.Seen
-	b.makers = withSender(nil, s)
+	b.makers = makers
 	b.in.Cursor, b.delivered, b.finished, b.retireUntil = m.Length, m.First, true, now+min(m.For, wire.ResultsTime)
 	b.firmUntil, b.cut, b.replaced = now+m.FirmFor, m.Cut, m.Replaced
 	b.inSums.decode(payload[:sumBytes])

@@ -18,6 +18,9 @@ import (
 // ErrMiscomputes is why a holder that has lost a vote gets no work.
 var ErrMiscomputes = errors.New("the engine computes other results than its peers, or than it did before")
 
+// maxInstances is how many of its instances a process answers for, if it is convicted.
+const maxInstances = wire.MaxConvictions / 4
+
 type judgement struct {
 	standing   wire.Standing
 	admittedAt clock.Time

@@ -61,3 +61,13 @@ func TestManyMovesHideNoWrongMachine(t *testing.T) {
 		})
 	}
 }
+
+func TestASlowStartPutsNoCheckOff(t *testing.T) {
+	s := newChecked(t, 3, oneCheckedStage, func(s *setup) { s.cost = 100 * time.Millisecond })
+	s.runFor(time.Second)
+	s.cost = time.Millisecond
+	p := s.at(s.streaming(10), 0)
+	s.spoil(p, 1)
+	s.runFor(2500 * time.Millisecond)
+	s.expectOut(p.name)
+}
