@@ -104,6 +104,8 @@ type Failure struct {
 	// Reached how many positions had passed all stages.
 	Tag             uint64
 	Length, Reached int
+	// Tail is a checksum of that history's last tokens.
+	Tail uint32
 	// Suspects is as InCall.Steps, for the call that failed. It is 0 if the generation is not known to have been in one.
 	Suspects int
 	// Seen means that the holder lived to report it, so it was no kill. Hung means that the call had not returned.
@@ -140,6 +142,7 @@ func (m *Warning) fields(c *codec.Codec) {
 		c.Uint64(&f.Tag)
 		c.Count(&f.Length)
 		c.Count(&f.Reached)
+		c.Uint32(&f.Tail)
 		c.Count(&f.Suspects)
 		c.Flags(&f.Seen, &f.Hung, &f.Rebuilt, &f.Vetted, &f.Between)
 		f.Makers.fields(c)

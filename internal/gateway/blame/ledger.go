@@ -50,6 +50,15 @@ func (l *Ledger) Open(subject wire.Subject, now clock.Time) *Record {
 	return r
 }
 
+// FindCopy returns the record of another stream of a request that has failed at the same tokens, or nil.
+func (l *Ledger) FindCopy(request wire.Key, length int, tail uint32, now clock.Time) *Record {
+	r, _ := l.streams.get(request, now)
+	if len(r.where(func(f failure) bool { return f.Length == length && f.Tail == tail })) == 0 {
+		return nil
+	}
+	return r
+}
+
 // Suspects reports whether a request is barred, or has failures that stand.
 func (l *Ledger) Suspects(request wire.Key, now clock.Time) bool {
 	_, barred := l.bars.get(request, now)

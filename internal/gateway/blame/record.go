@@ -208,6 +208,9 @@ func (r *Record) Hangs(stage int) bool { return len(r.at(stage, failure.hangs)) 
 // and isolation slows a failover, so it tightens step by step.
 func (r *Record) Level(stage int, tag uint64) wire.Level {
 	tries := r.Tries(stage, tag)
+	if len(r.ended(stage, failure.inCall)) > 0 && r.Subject.Sampled { // what one copy of a stream has shown holds for all
+		tries = r.Count(stage)
+	}
 	switch reported := len(r.at(stage, func(f failure) bool { return f.seen() || f.Hung })); {
 	case reported >= vetAfter:
 		return wire.Vetted
@@ -276,16 +279,16 @@ func (r *Record) Pause(tag uint64, now clock.Time) (left time.Duration) {
 
 // Deadly reports whether the request may well end the next process of a stage too: two have ended
 // under it, one of them in its call. It takes three if that call only repeated what had worked before.
-// alone means that no other suspect was in the call.
-func (r *Record) Deadly(stage int) (deadly, alone bool) {
+// proven means that no other suspect was in the call, and that its holder reported the failure, so it was no kill.
+func (r *Record) Deadly(stage int) (deadly, proven bool) {
 	ended := r.ended(stage, failure.stands)
 	for _, f := range ended {
 		enough := len(ended) > 2 || len(ended) == 2 && !f.Rebuilt
 		if enough && f.inCall() {
-			deadly, alone = true, alone || f.Suspects == 1
+			deadly, proven = true, proven || f.Suspects == 1 && f.seen()
 		}
 	}
-	return deadly, alone
+	return deadly, proven
 }
 
 // Pins reports, of a record of transfers, whether the state may no longer leave an engine.

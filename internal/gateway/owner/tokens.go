@@ -142,8 +142,16 @@ func (o *Owner) pumpReaders(g *Generation) {
 }
 
 // historySum returns the checksum of the history's first tokens.
-func (g *Generation) historySum(length int) (sum uint32) {
-	for from := 0; from < min(length, g.history.Len()); {
+func (g *Generation) historySum(length int) uint32 { return g.sumBetween(0, length) }
+
+// TailSum returns a checksum of the history's last tokens, which is enough to tell two answers apart.
+func (g *Generation) TailSum() uint32 {
+	const tail = 64
+	return g.sumBetween(max(g.Length()-tail, 0), g.Length())
+}
+
+func (g *Generation) sumBetween(from, length int) (sum uint32) {
+	for from < min(length, g.history.Len()) {
 		tokens, count := g.history.Run(from, length-from)
 		sum, from = flow.Extend(sum, tokens), from+count
 	}

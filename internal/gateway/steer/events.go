@@ -43,6 +43,11 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 		s.takeWarning(m, now)
 	case *wire.Crashed:
 		l.Crashed = true
+		for _, b := range p.Bindings() { // their generations may end before the holder is given up
+			if call := b.Call(); call.Steps > 0 {
+				s.noteFailure(b, wire.Failure{Suspects: call.Steps}, call.Transfer, now)
+			}
+		}
 	case *wire.IdleTurns:
 		s.protectTurns(l, m, now)
 	case *wire.Located:

@@ -111,7 +111,7 @@ func (s *Gateway) noteFailure(b *owner.Binding, f wire.Failure, transfer bool, n
 	p := planOf(g)
 	f.Instance, f.Host, f.Stage, f.Tag = h.Instance, h.Host, b.Stage(), p.tag
 	f.Length, f.Reached, f.Rebuilt = g.Length(), furthestCopy(b), b.Call().Positions.To <= g.Delivered()
-	f.Vetted, f.Makers = b.Call().Vetted, g.LatestMakers()
+	f.Vetted, f.Tail, f.Makers = b.Call().Vetted, g.TailSum(), g.LatestMakers()
 	record := s.openRecord(g, transfer, now)
 	record.Add(f, h, now)
 	// Every loss is a first failure for many generations, and may have been in a transfer of each.

@@ -66,6 +66,8 @@ func (s *Gateway) openRecord(g *owner.Generation, transfer bool, now clock.Time)
 		subject = p.record.Subject
 	} else if inPrompt(g) {
 		subject = wire.Subject{Request: p.request}
+	} else if shared := s.ledger.FindCopy(p.request, g.Length(), g.TailSum(), now); shared != nil {
+		subject = shared.Subject
 	}
 	p.record, p.failedAt, p.failed = s.ledger.Open(subject, now), g.Length(), true
 	return p.record

@@ -45,14 +45,14 @@ func (s policy) Isolation(g *owner.Generation, stage int) wire.Isolation {
 }
 
 // holdBack keeps a generation off a stage's only working holder, which it might end too, and reports whether it
-// does. One that was alone in the fatal call never gets that holder while it has other work, and one that
-// has had all its tries gets none.
+// does. One that was alone in a reported crash never gets that holder while it has other work, and one that
+// has had all its tries gets none. Any other may only have met kills, and gets it before it would stall.
 func (s *Gateway) holdBack(g *owner.Generation, stage int, now clock.Time) bool {
 	p := planOf(g)
 	if s.spent(g, stage) || s.awaitsCopy(g, stage) || s.awaitsInputCheck(g, stage) {
 		return true
 	}
-	deadly, alone := p.record.Deadly(stage)
+	deadly, proven := p.record.Deadly(stage)
 	if !deadly {
 		return false
 	}
@@ -63,7 +63,7 @@ func (s *Gateway) holdBack(g *owner.Generation, stage int, now clock.Time) bool 
 	busy := servesOthers(working[0])
 	p.heldBack = p.heldBack || busy
 	hasTime := now-g.ProgressAt()+placement.RebuildTime(working[0], g.Length()) < replicaWait
-	return busy && alone || p.heldBack && hasTime
+	return busy && proven || p.heldBack && hasTime
 }
 
 // awaitsCopy reports whether a short prompt that has lost two processes waits for a copy that still runs, which

@@ -7,15 +7,18 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // These tests are about streams that share a holder, or a call, with a bad request.
 
 // badTokenAmongOthers returns how many others fail beside a request that ends engines from its tenth token on.
 func (s *script) badTokenAmongOthers(stage int) (failed int) {
+	return s.poisonAmongOthers(stage, exits)
+}
+
+func (s *script) poisonAmongOthers(stage int, effect effect) (failed int) {
 	others := slices.Clone(s.crowd(12, 900))
-	s.poison(s.newClient(0, 20, 20), stage, 30, exits)
+	s.poison(s.newClient(0, 20, 20), stage, 30, effect)
 	s.awaitClients()
 	return countFailed(others)
 }
@@ -32,7 +35,7 @@ func TestABadTokenLeavesTheLastReplicaToOthers(t *testing.T) {
 }
 
 // Nothing tells it from the stream of TestABadTokenLeavesTheLastReplicaToOthers.
-func TestKnownTwoKillsStrandAStream(t *testing.T) {
+func TestAStreamOutlivesTwoKillsBesideABusyReplica(t *testing.T) {
 	s := newScript(t, slowCalls, oneStage, func(s *setup) { s.gateways = 1 })
 	others := slices.Clone(s.crowd(6, 900))
 	c := s.streaming(20)
@@ -49,7 +52,7 @@ func TestKnownTwoKillsStrandAStream(t *testing.T) {
 	s.expect(!others[0].done, "the last replica became idle")
 	s.verdict()
 	s.expect(countFailed(others) == 0, "%d others failed", countFailed(others))
-	known.Fails(t, "two-kills-strand-request", c.err)
+	s.expect(c.err == nil, "it ended with: %v", c.err)
 }
 
 // binding is the one that last became current at a stage of the client's generation.

@@ -54,7 +54,7 @@ func TestThreeCrashesBarAPromptAtEveryGateway(t *testing.T) {
 
 func TestABadTokenLeavesTheLastReplicaThoughNoneRestarts(t *testing.T) {
 	s := newScript(t, slowRestarts, func(s *setup) { s.restartTime = time.Minute })
-	failed := s.badTokenAmongOthers(0)
+	failed := s.poisonAmongOthers(0, crashes)
 	measured(t, "it ended %d of 3 processes", s.exits)
 	s.expect(failed == 0 && s.exits == 2, "it ended %d of 3 processes, and %d others failed", s.exits, failed)
 }
@@ -191,4 +191,23 @@ func TestSuspectsThatRunAloneAllGetTheirCalls(t *testing.T) {
 	s.awaitClients()
 	measured(t, "%d streams failed", countFailed(clients))
 	s.finish()
+}
+
+// Each time, the client leaves before the gateway has given the holder up.
+func TestAReportedCrashIsRecordedAtOnce(t *testing.T) {
+	s := newScript(t, replicas(10), oneStage, slowRestarts, func(s *setup) { s.gateways, s.vouches = 1, false })
+	c := s.request(20, 20)
+	s.poison(c, 0, 25, crashes)
+	s.overhear = func(m wire.Message) {
+		if _, crashed := m.(*wire.Crashed); crashed {
+			s.after(2*time.Millisecond, func() {
+				if !c.done && c.stream != nil {
+					c.hangUp(0)
+					s.after(time.Second, c.connect)
+				}
+			})
+		}
+	}
+	s.runFor(20 * time.Second)
+	s.expect(s.exits == maxCrashes, "it ended %d processes", s.exits)
 }

@@ -63,22 +63,6 @@ func (n *nemesis) hounded(c *client) bool {
 	return false
 }
 
-// stranded reports whether a request was left with no holder of a stage, whose only replica had twice exited under it.
-// See two-kills-strand-request.
-func (n *nemesis) stranded(c *client) bool {
-	w := n.world
-	if w.replicas > 1 || w.exits < 2 || len(w.clients) < 2 || len(c.generations) == 0 {
-		return false
-	}
-	l := n.launches[c.generations[len(c.generations)-1]]
-	for stage := 0; l != nil && stage < w.stages; stage++ {
-		if l.current[stage] == 0 && l.losses[stage] > 1 {
-			return true
-		}
-	}
-	return false
-}
-
 // copies is how often a client has sent its request again with no cursor. Each may cost a process: see copies-end-a-fifth.
 func (x *excuses) copies(c *client) (count int) {
 	for _, generation := range c.generations {

@@ -44,6 +44,12 @@ func TestKnownABadTokenEndsBothOfTwoReplicas(t *testing.T) {
 	known.Fails(t, "bad-request-ends-two-replicas", verdict)
 }
 
+// Nothing tells it from the stream of TestAStreamOutlivesTwoKillsBesideABusyReplica.
+func TestKnownABadTokenEndsTheLastReplicaIfNoneRestarts(t *testing.T) {
+	s := newScript(t, slowRestarts, func(s *setup) { s.restartTime = time.Minute })
+	known.Fails(t, "bad-request-ends-two-replicas", atMost("other streams that failed", s.badTokenAmongOthers(0), 0))
+}
+
 // Tokens between its crashes clear it, as they do the stream of TestFailuresThatAStreamHasPassedDoNotComeBack.
 func TestKnownALateCrashEndsManyProcesses(t *testing.T) {
 	most := 0

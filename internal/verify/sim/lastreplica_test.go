@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // These tests are about prompts under which two processes have ended, by their fault or by chance.
@@ -25,10 +24,10 @@ func twoKillsBesideABusyReplica(t *testing.T, prompt int, change ...func(*setup)
 }
 
 // Nothing tells it from the prompt of TestABadPromptLeavesTheLastReplicaToOthers.
-func TestKnownTwoKillsStrandAPrompt(t *testing.T) {
+func TestAPromptOutlivesTwoKillsBesideABusyReplica(t *testing.T) {
 	s, c := twoKillsBesideABusyReplica(t, 20)
 	s.verdict()
-	known.Fails(t, "two-kills-strand-request", c.err)
+	s.expect(c.err == nil, "it ended with: %v", c.err)
 }
 
 func TestACopyOfAStrandedPromptIsRefusedAtOnce(t *testing.T) {

@@ -5,7 +5,7 @@ var blameMutants = []policyMutant{
 		{"gateway/health/engine.go", "h.brokenUntil = now + wire.Probation", ""},
 	}},
 	{"canary", "TestFlakyEngineIsLeftAloneAndExits", []patch{
-		{"stage/holder/failure.go", "checkEvery/max(h.costs.Run.Of(1), 1)+1, most)", "0, most)"},
+		{"stage/holder/failure.go", "const most = 32", "const most = 0"},
 	}},
 	{"isolation", "TestPoisonFailsAlone", []patch{
 		{"gateway/steer/suspects.go", "if failures == 0 {", "if true {"},
@@ -50,7 +50,7 @@ var blameMutants = []policyMutant{
 		{"gateway/steer/suspects.go", " || s.awaitsCopy(g, stage)", ""},
 	}},
 	{"the last replica", "TestABadTokenLeavesTheLastReplicaThoughNoneRestarts", []patch{
-		{"gateway/steer/suspects.go", "busy && alone ||", "busy && alone && hasTime ||"},
+		{"gateway/steer/suspects.go", "busy && proven ||", "busy && proven && hasTime ||"},
 	}},
 	{"failures in transfers", "TestStateThatCannotBeCopiedEndsAtMostSixProcesses", []patch{
 		{"gateway/steer/suspects.go", "p.transfers.Count(stage) > 1", "false"},

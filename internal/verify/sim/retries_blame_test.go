@@ -343,3 +343,17 @@ func TestKillsUnderCompletedCopiesOfARequestDoNotAddUp(t *testing.T) {
 	}
 	s.finish()
 }
+
+// The copies have seeds of their own, but the same tokens.
+func TestCopiesWithTheSameBadTokenShareOneCount(t *testing.T) {
+	s := newScript(t, replicas(12), oneStage, slowRestarts, func(s *setup) { s.gateways = 1 })
+	first := s.newClient(0, 20, 40)
+	s.poison(first, 0, 38, exits)
+	for i := range uint64(2) {
+		request := first.request
+		request.Sampling.Seed += (i + 1) << 32 // the model reads only the low half
+		s.send(time.Duration(i+1)*150*time.Millisecond, request)
+	}
+	s.awaitClients()
+	s.expect(s.exits <= maxCasualties, "measured: three copies ended %d processes", s.exits)
+}

@@ -428,7 +428,6 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
 		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
 		case errors.Is(c.err, owner.ErrStalled) && (n.injected > 1 || poisoned+copies > 1 || c.doomed()) && w.heldUpByEngines(c):
-		case errors.Is(c.err, owner.ErrStalled) && n.stranded(c):
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0 && !w.inexact:
 		case errors.Is(c.err, owner.ErrDiverged) && w.servedWrongly():
 		// Poison that has failed on only one machine is not named.

@@ -21,8 +21,10 @@ func TestABadPromptLeavesTheLastReplicaToOthers(t *testing.T) {
 		others := slices.Clone(s.clients)
 		bad := s.newClient(0, 20, 20)
 		s.poison(bad, int(seed%3), 5, exits)
+		s.runFor(23 * time.Second) // it then gets the last, as one that has met two kills must
+		s.expect(s.exits == 2, "seed %d: it has ended %d of 3 processes", seed, s.exits)
 		s.awaitClients()
-		s.expect(s.exits == 2 && countFailed(others) == 0 && bad.err != nil,
+		s.expect(countFailed(others) == 0 && bad.err != nil,
 			"seed %d: it ended %d of 3 processes, and %d others failed", seed, s.exits, countFailed(others))
 	}
 }

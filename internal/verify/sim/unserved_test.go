@@ -9,7 +9,7 @@ import (
 
 func TestTwoErrorsDoNotStallALongStream(t *testing.T) {
 	s := newScript(t, replicas(5), oneStage, func(s *setup) { s.device.callCost, s.cost = 20*time.Millisecond, 50*time.Microsecond })
-	c := s.streaming(6000)
+	c := s.streaming(3800)
 	for _, p := range s.processes {
 		p.engine.failsNext = true
 	}

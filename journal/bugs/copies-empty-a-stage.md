@@ -1,0 +1,15 @@
+# Copies of a bad stream each had their own count
+
+**Found by** [a run with real processes](../last-checks.md).
+
+**How it showed.** Two copies of a request made the engine exit at their 19th token, and ended all six replicas.
+
+**Cause.** After the first token, failures were filed under the request's seed. Copies have other seeds, even if they give the same tokens.
+
+**Fix.** A failure is held against the tokens that met it. A stream that fails where another with its prompt has, at the same length and last tokens, joins that one's record and its isolation.
+
+**Test.** `TestCopiesWithTheSameBadTokenShareOneCount`: three copies end at most 8 of 12 processes, and not all.
+
+**Wrong guess.** Sharing the record alone left 10. Only announced calls count, and each copy still had two unannounced tries.
+
+**What is left.** Each copy ends one process before it is known for one. That is `copies-end-a-fifth`.
