@@ -86,9 +86,13 @@ func checkCordon(report status.Report, census control.Census, place control.Plac
 		return fmt.Errorf("%w; --force cordons it anyway", unknownPlace(report, place))
 	}
 	if last := report.LastAt(place, controls); len(last) > 0 {
-		return fmt.Errorf("%s has the last %s, so new requests would be refused; --force goes on anyway", place, last[0])
+		return errLast(place, last[0])
 	}
 	return nil
+}
+
+func errLast(place control.Place, job string) error {
+	return fmt.Errorf("%s has the last %s, so new requests would be refused; --force goes on anyway", place, job)
 }
 
 func unknownPlace(report status.Report, place control.Place) error {
@@ -141,8 +145,11 @@ func (c *uncordonCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if _, err := target.confirm(ctx, control.Question{Controls: controls}, io.Discard); err != nil {
+	if census, err = target.confirm(ctx, control.Question{Controls: controls}, io.Discard); err != nil {
 		return fmt.Errorf("the cordon of %s is lifted, but some gateway may still obey it: %w", place, err)
+	}
+	if slices.Contains(census.Newest.Cordons, place) {
+		return fmt.Errorf("%s has been cordoned again meanwhile", place)
 	}
 	fmt.Fprintf(stdout, "%s is uncordoned\n", place)
 	for _, other := range controls.Cordons {
