@@ -2,6 +2,7 @@ package cells
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -154,6 +155,7 @@ func (l *Layout) forget(now clock.Time) {
 		}
 		if p.member.processes--; p.member.processes == 0 {
 			l.byRole[p.member.role]--
+			p.member.cell = 0 // a stage that is known by its word may outlast it, and its cell
 			delete(l.members, roster.PublicName(p.Record.Name))
 			l.stirredAt, l.dealBy = now, min(l.dealBy, now+maxUnsettled)
 		}
@@ -208,6 +210,17 @@ func (l *Layout) Gateway(instance uint64) *Process {
 		}
 	}
 	return nil
+}
+
+// Stages yields a cell's listed stages, in no order.
+func (l *Layout) Stages(cell int) iter.Seq[*Process] {
+	return func(yield func(*Process) bool) {
+		for _, p := range l.listed {
+			if p.Info.Role == roster.Stage && p.Cell() == cell && !yield(p) {
+				return
+			}
+		}
+	}
 }
 
 // StagesOn is how many a machine runs.

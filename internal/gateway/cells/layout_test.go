@@ -179,3 +179,16 @@ func TestNewMachinesMoveFewOthers(t *testing.T) {
 		t.Error("a new machine mostly moves more than a cell's worth")
 	}
 }
+
+func TestAForgottenProcessIsInACellThatExists(t *testing.T) {
+	f := newFleet(80, 20, 16, packed)
+	w := watch(f, 1)
+	kept := w.Where(func(p *cells.Process) bool { return p.Cell() == 1 })[0]
+	for name := range f {
+		w.Remove(name, w.now)
+	}
+	w.wait(cells.Memory + time.Second)
+	if w.wait(cells.SettleTime); kept.Cell() >= w.Count() {
+		t.Errorf("it is in cell %d of %d", kept.Cell(), w.Count())
+	}
+}

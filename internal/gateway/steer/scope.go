@@ -16,7 +16,7 @@ import (
 // This file decides which stages of a large fleet the gateway lists. It gives work to
 //
 //   - those of its own cell, and of the cells before it that have no gateway left;
-//   - those of the next cells, at a stage that has too few healthy holders.
+//   - those of the next cells, at a stage that has too few healthy holders, machines or zones.
 //
 // Any other is foreign. That gets no new work, and is listed only for a generation whose state it may have.
 
@@ -32,6 +32,9 @@ type scope struct {
 	self     *cells.Process // as last listed, or nil
 	served   []bool         // by cell
 	borrowed []int          // by stage: from how many of the next cells
+	// narrow has the stages that need the next cell for a second machine or zone, as of narrowAt.
+	narrow   []bool
+	narrowAt clock.Time
 	// visited has the cells in which resumes seek their state, with the time of the latest.
 	visited map[int]clock.Time
 }
@@ -39,7 +42,7 @@ type scope struct {
 func newScope(size cells.Size, stages int) scope {
 	return scope{
 		Layout: cells.NewLayout(cmp.Or(size, cells.DefaultSize), stages),
-		served: []bool{true}, borrowed: make([]int, stages), visited: map[int]clock.Time{},
+		served: []bool{true}, borrowed: make([]int, stages), narrow: make([]bool, stages), visited: map[int]clock.Time{},
 	}
 }
 
@@ -125,6 +128,7 @@ func (s *Gateway) lenders(now clock.Time) []int {
 	c := &s.scope
 	distances := make([][]int, len(c.borrowed)) // of the healthy holders
 	late := s.isLate(now)
+	s.findNarrow(late, now)
 	for _, l := range s.view.listed {
 		if !l.seemsHealthy(late, now) {
 			continue
@@ -140,6 +144,9 @@ func (s *Gateway) lenders(now clock.Time) []int {
 		lenders[stage] = min(c.borrowed[stage]+1, c.Count()-1)
 		if slices.Sort(healthy); len(healthy) >= leastHealthy {
 			lenders[stage] = healthy[leastHealthy-1]
+		}
+		if c.narrow[stage] {
+			lenders[stage] = max(lenders[stage], 1)
 		}
 	}
 	return lenders

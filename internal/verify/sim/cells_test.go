@@ -415,3 +415,15 @@ func TestStreamsKeepTheirHoldersWhenCellsAreDealtAgain(t *testing.T) {
 		s.expect(len(s.stagesOf(cell+1)) == 6 && len(s.gatewaysOf(cell+1)) == 2, "cell %d has %d stages", cell+1, len(s.stagesOf(cell+1)))
 	}
 }
+
+func TestACellBorrowsAStageThatItHasOnOneMachine(t *testing.T) {
+	s := newCells(t, standbys, func(s *setup) { s.hosts, s.cellSize.Machine = 3, 6 })
+	c := s.streamingVia(s.gatewaysOf(1)[0], 200)
+	s.runFor(time.Second)
+	host := s.at(c, 0).info.Host
+	for _, p := range s.stagesWhere(func(p *process) bool { return p.info.Host == host }) {
+		s.kill(p)
+	}
+	s.finish()
+	s.expect(c.longestWait < 150*time.Millisecond, "measured: the stream waited %v, as for a rebuild", c.longestWait)
+}

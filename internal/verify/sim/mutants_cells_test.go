@@ -61,6 +61,12 @@ var cellsMutants = []policyMutant{
 	{"an unanswered relay may have started", "TestARelayedRequestWhoseAcceptanceIsLostRunsOnce", []patch{
 		{"gateway/relay/choose.go", "s.request.Earlier = s.back.trail", ""},
 	}},
+	{"a second machine", "TestACellBorrowsAStageThatItHasOnOneMachine", []patch{
+		{"gateway/steer/scope.go", "if c.narrow[stage] {", "if false {"},
+	}},
+	{"a retry looks for the first try", "TestTriesWithOneTicketRunEachStepOnce", []patch{
+		{"gateway/relay/choose.go", ", looking: request.Retried", ""},
+	}},
 	{"a silent front", "TestRelayedGenerationEndsWithItsFront", []patch{
 		{"gateway/relay/fronts.go", "frontSilence = 1800", "frontSilence = 2100"},
 	}},
