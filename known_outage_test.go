@@ -112,6 +112,7 @@ func TestAStageThatServesIsReadyThoughFirstAskedInAnOutage(t *testing.T) {
 	cutOff, client := c.withAwayDirectory()
 	unasked, asked := cutOff.startStage(baton.StageConfig{}), cutOff.startStage(baton.StageConfig{Stage: 1})
 	c.startStage(baton.StageConfig{Stage: 2})
+	c.node.Directory = fadingDirectory{Directory: c.node.Directory} // so that the gateway is a juror
 	gateway := c.startGateway(baton.GatewayConfig{})
 	eventually(t, 15*time.Second, "the gateway is ready", func() bool { return gateway.Ready() == nil })
 	awaitReady(t, asked)
@@ -119,8 +120,5 @@ func TestAStageThatServesIsReadyThoughFirstAskedInAnOutage(t *testing.T) {
 	client.away.Store(true)
 	c.runThrough(gateway, func() {})
 	must(t, asked.Ready())
-	known.Fails(t, "first-probe-needs-directory", unasked.Ready())
-
-	client.away.Store(false)
 	awaitReady(t, unasked)
 }

@@ -91,6 +91,8 @@ func (r *Probe) refresh(p *process.Process) error {
 	}
 	own, others, err := listGateways(p)
 	switch {
+	case err != nil && r.verdict.Load() == nil:
+		return errors.Join(err, r.ask(p, slices.Concat(p.Node.LinkedJurors())))
 	case err != nil:
 		return err
 	case len(own) > 0:

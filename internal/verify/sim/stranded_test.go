@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/verify/known"
 )
@@ -104,4 +105,21 @@ func TestKnownAGuestDeliversAResultOfItsOldEpoch(t *testing.T) {
 		delivered++
 	}
 	known.Fails(t, "guest-delivers-old-epochs-result", atMost("streams that went on from the old epoch's results", delivered, 0))
+}
+
+// Its gateways are three of each of its stages' five jurors.
+func TestKnownACellLosesItsGatewaysWithNoDirectory(t *testing.T) {
+	s := newCells(t, func(s *setup) { s.replicas, s.cellSize = 64, cells.Size{Stages: 64, Peers: 32, Gateways: 3} })
+	lost := s.gatewaysOf(1)
+	s.directory.outage()
+	s.runFor(3 * time.Second)
+	s.crowd(60, 400)
+	for _, gateway := range lost {
+		gateway.die(false)
+	}
+	s.expectAllToFinishWithin(3 * time.Second)
+	guests := len(s.stagesWhere(func(p *process) bool { return p.guest != nil }))
+	known.Fails(t, "cell-loses-its-jury", atMost("healthy stages that lost their leases", guests, 0))
+	redone := s.finish().RedoneSteps
+	s.expect(redone == 0, "measured: %d steps ran twice", redone)
 }
