@@ -11,6 +11,12 @@ type Tokenizer interface {
 	AppendText(dst []byte, token Token) []byte
 }
 
+// TokenNamer is a [Tokenizer] that can name the tokens which add no text to a reply, for /tokenize.
+type TokenNamer interface {
+	// TokenName returns a name such as "<|im_end|>", or "".
+	TokenName(token Token) string
+}
+
 // Message is one turn of a chat.
 type Message struct {
 	Role, Content string

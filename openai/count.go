@@ -64,7 +64,10 @@ func tokenize(f *fields, spec model.Spec, tokenizer model.Tokenizer) (format, in
 	appendID := func(dst []byte, token model.Token) []byte { return strconv.AppendUint(dst, uint64(token), 10) }
 	appendText := func(dst []byte, token model.Token) []byte {
 		text = tokenizer.AppendText(text[:0], token)
-		return appendString(dst, text)
+		if namer, ok := tokenizer.(model.TokenNamer); ok && len(text) == 0 {
+			text = append(text, namer.TokenName(token)...)
+		}
+		return appendSpelt(dst, text)
 	}
 	return func(spill spill) []byte {
 		dst := fmt.Appendf(nil, `{"count":%d,"max_model_len":%d,"tokens":`, len(tokens), spec.MaxPositions)

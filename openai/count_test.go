@@ -84,3 +84,10 @@ func TestBadCountsAreRefusedAndCounted(t *testing.T) {
 	f.get("/favicon.ico").wantError(http.StatusNotFound, "unknown_url")
 	wantSame(t, f.Stats().Errors, map[int]uint64{400: 5, 401: 2, 404: 1, 405: 2, 429: 0, 503: 0})
 }
+
+func TestPartsOfACharacterAreSpeltByTheirBytes(t *testing.T) {
+	c := newCluster(t)
+	c.tokenizer = bytewise{c.tokenizer}
+	got := c.front().counted(tokenizePath, `{"return_token_strs":true,"prompt":"é"}`)
+	wantSame(t, got.Texts, []string{`bytes:\xc3`, `bytes:\xa9`})
+}

@@ -120,17 +120,20 @@ func (p *reply) appendTopByText(dst []byte, s score) []byte {
 	return append(dst, '}')
 }
 
-// quoteToken spells part of a character by its bytes, since the older form has no other place for them.
 func (p *reply) quoteToken(token model.Token) string {
-	text := p.tokenizer.AppendText(nil, token)
+	return string(appendSpelt(nil, p.tokenizer.AppendText(nil, token)))
+}
+
+// appendSpelt quotes a token's text. It spells part of a character by its bytes, which JSON cannot hold.
+func appendSpelt(dst, text []byte) []byte {
 	if utf8.Valid(text) {
-		return string(appendString(nil, text))
+		return appendString(dst, text)
 	}
 	spelt := []byte("bytes:")
 	for _, b := range text {
 		spelt = fmt.Appendf(spelt, `\x%02x`, b)
 	}
-	return string(appendString(nil, spelt))
+	return appendString(dst, spelt)
 }
 
 func appendList[T any](dst []byte, items []T, appendItem func([]byte, T) []byte) []byte {

@@ -47,6 +47,9 @@ func (m *Model) AppendText(dst []byte, token model.Token) []byte {
 	return append(dst, m.texts.bytes[m.texts.ends[token]:m.texts.ends[token+1]]...)
 }
 
+// TokenName implements [model.TokenNamer].
+func (m *Model) TokenName(token model.Token) string { return m.described.TokenNames[token] }
+
 // Encode implements [model.Tokenizer]. It returns no tokens where TryEncode fails.
 func (m *Model) Encode(text string) []model.Token {
 	tokens, _ := m.TryEncode(text)

@@ -93,6 +93,8 @@ type description struct {
 	// Notes says that outputs are followed by a u32 count, and a record (step, offset, note) for each note.
 	Notes  bool `json:"notes"`
 	Parses bool `json:"parses"`
+	// TokenNames are of the tokens that have no text.
+	TokenNames map[model.Token]string `json:"token_names"`
 }
 
 func (d description) interprets() bool { return len(d.Fields) > 0 || d.Parses }

@@ -49,6 +49,8 @@ class Spec:
 
     A stage whose engine takes longer exits, and its requests go on elsewhere. 0 means the limit, 23.
     """
+    token_names: dict[int, str] = field(default_factory=dict, hash=False)
+    """What /tokenize shows for tokens that have no bytes, such as "<|im_end|>"."""
 
 
 @dataclass(frozen=True)

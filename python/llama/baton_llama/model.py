@@ -72,6 +72,11 @@ class Llama(Model):
             state_ignores_sampling=True,
             inexact=not self.options.exact,
             fields=(*sampling.FIELDS, *self.chat.fields),
+            token_names={
+                token: added.content
+                for token, added in self.tokenizer.added_tokens_decoder.items()
+                if not self.token_bytes(token)
+            },
         )
 
     def settings(self) -> str:

@@ -169,3 +169,10 @@ def test_a_misspelt_template_argument_is_named(served: Served) -> None:
     with pytest.raises(openai.BadRequestError, match="enable_thinkng") as refusal:
         served.ask(STORY, extra_body={"chat_template_kwargs": {"enable_thinkng": True}})
     assert refusal.value.param == "chat_template_kwargs"
+
+
+def test_each_counted_token_has_a_text(served: Served) -> None:
+    body = {"prompt": "<|im_start|>é<|im_end|>", "return_token_strs": True}
+    reply = served.client.post(f"{served.cluster.url}/tokenize", body=body, cast_to=object)
+    assert isinstance(reply, dict)
+    assert reply["token_strs"] == ["<|im_start|>", r"bytes:\xc3", r"bytes:\xa9", "<|im_end|>"]
