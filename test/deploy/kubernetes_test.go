@@ -155,3 +155,15 @@ func TestOnlyAnInstallConfirmsAFirstStart(t *testing.T) {
 		t.Errorf("the word is given at %q, or stays in a pod", hooks)
 	}
 }
+
+// A cordoned gateway is not ready. A stage or member that is not ready may still have state.
+func TestOnlyGatewaysMayAlwaysBeEvictedWhileUnready(t *testing.T) {
+	for _, object := range readManifests(t).objects {
+		if budget, ok := object.(*policy.PodDisruptionBudget); ok {
+			rule := budget.Spec.UnhealthyPodEvictionPolicy
+			if evicted := rule != nil && *rule == policy.AlwaysAllow; evicted != strings.HasSuffix(budget.Name, "gateway") {
+				t.Errorf("%s: its unready pods may always be evicted: %t", budget.Name, evicted)
+			}
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -103,5 +104,17 @@ func TestStoppingAllMachinesLetsAStreamFinish(t *testing.T) {
 	machines.Wait()
 	if text := string(rest); err != nil || !strings.Contains(text, `"finish_reason":"length"`) {
 		t.Errorf("the stream ended with %v, after %s", err, text[max(len(text)-400, 0):])
+	}
+}
+
+func TestTheGatewaysUnitMayWriteWhatTheGuidesNeed(t *testing.T) {
+	s := newSite(t)
+	guide := must(os.ReadFile(filepath.Join(shipped, "../docs/guides/usage.md")))
+	usage := string(regexp.MustCompile(`--usage /var/lib/(\S+)`).FindSubmatch(guide)[1])
+	if !slices.Contains(strings.Fields(s.unitSetting("baton-gateway", "StateDirectory")), usage) {
+		t.Errorf("/var/lib/%s is read-only", usage)
+	}
+	if s.unitSetting("baton-gateway", "PrivateTmp") != "yes" && !strings.Contains(s.unitSetting("baton-gateway", "ReadWritePaths"), "/var/tmp") {
+		t.Error("an engine has no temporary folder")
 	}
 }

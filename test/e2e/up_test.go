@@ -96,6 +96,19 @@ func TestUpLeavesNothingBehindAndRunsAgain(t *testing.T) {
 	}
 }
 
+func TestUpRunsAgainUnderItsOldCordon(t *testing.T) {
+	begin(t)
+	dir := t.TempDir()
+	d, cluster := up(t, dir)
+	host := "--host=" + cluster.status().Gateways[0].Host
+	cluster.run("cordon", host, "--force")
+	d.signal(syscall.SIGTERM)
+	d.awaitExit(0)
+	d, cluster = up(t, dir)
+	d.awaitOutput("baton uncordon")
+	cluster.run("uncordon", host)
+}
+
 func TestUpRestartsWhatCrashesButNotWhatLeaves(t *testing.T) {
 	begin(t)
 	_, cluster := up(t, t.TempDir(), "--replicas=2")

@@ -50,6 +50,10 @@ spec:
       {{- $drain := printf "--drain-timeout=%ds" (int .root.Values.drainSeconds) }}
       {{- include "baton.pod" (set . "args" (append .args $drain)) | nindent 6 }}
 {{- include "baton.budget" . }}
+  {{- if eq (first .args) "gateway" }}
+  # A cordoned gateway is not ready, and must not block its node's drain.
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  {{- end }}
 {{- end }}
 
 {{- define "baton.budget" }}

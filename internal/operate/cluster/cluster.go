@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"fernhollow.example/baton/internal/operate/chronicle"
+	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/roster"
 )
 
@@ -247,7 +248,8 @@ func (c *Cluster) provideAll(ctx context.Context, group *errgroup.Group, slots [
 	return group.Wait()
 }
 
-// awaitGateways returns once every gateway has seen enough stages to accept a request.
+// awaitGateways returns once every gateway has seen enough stages to accept a request. A cordon from the
+// last run ends the wait too, since only a running cluster can be rid of it.
 func (c *Cluster) awaitGateways(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
@@ -262,12 +264,24 @@ func (c *Cluster) awaitGateways(ctx context.Context) error {
 	}
 	for _, url := range c.URLs() {
 		for !ready(url) {
+			if c.warnIfCordoned(ctx) {
+				return nil
+			}
 			if err := sleep(ctx, pollInterval); err != nil {
 				return fmt.Errorf("the gateway at %s accepts no requests (see %s): %w", url, c.home.path("logs"), err)
 			}
 		}
 	}
 	return nil
+}
+
+func (c *Cluster) warnIfCordoned(ctx context.Context) bool {
+	report, _ := c.readDirectory(ctx) // a failure shows no cordon
+	if !slices.ContainsFunc(report.All(), func(p status.Process) bool { return p.State == status.Cordoned }) {
+		return false
+	}
+	c.config.Logger.Warn("requests may be refused until baton uncordon lifts the last run's cordons", "cordons", report.Controls.Cordons)
+	return true
 }
 
 // URLs returns each gateway's address for clients, by index.

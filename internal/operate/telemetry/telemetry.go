@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 
 	"go.opentelemetry.io/contrib/exporters/autoexport"
@@ -32,13 +33,40 @@ func endpoint() string {
 	return cmp.Or(os.Getenv("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT"), os.Getenv("OTEL_EXPORTER_OTLP_ENDPOINT"))
 }
 
+const exporterVariable = "OTEL_TRACES_EXPORTER"
+
+// exporterNames reads a list in any case, as the standard allows.
+func exporterNames() []string {
+	return strings.Fields(strings.ReplaceAll(strings.ToLower(os.Getenv(exporterVariable)), ",", " "))
+}
+
 // Wanted reports whether the standard OTEL_ variables say where traces go.
 func Wanted() bool {
-	exporter := os.Getenv("OTEL_TRACES_EXPORTER")
-	if exporter == "none" || strings.EqualFold(os.Getenv("OTEL_SDK_DISABLED"), "true") {
+	names := exporterNames()
+	if slices.Equal(names, []string{"none"}) || strings.EqualFold(os.Getenv("OTEL_SDK_DISABLED"), "true") {
 		return false
 	}
-	return exporter != "" || endpoint() != ""
+	return len(names) > 0 || endpoint() != ""
+}
+
+// batchers logs and skips an exporter that the SDK lacks, as the standard asks. Platforms set the
+// same variables for programs in every language.
+func batchers(ctx context.Context, logger *slog.Logger) (options []sdk.TracerProviderOption) {
+	names := exporterNames()
+	if len(names) == 0 {
+		names = []string{"otlp"}
+	}
+	defer os.Setenv(exporterVariable, os.Getenv(exporterVariable)) //nolint:errcheck // the value came from there
+	for _, name := range names {
+		_ = os.Setenv(exporterVariable, name) // autoexport takes one name, and only from here
+		exporter, err := autoexport.NewSpanExporter(ctx)
+		if err != nil {
+			logger.Warn("no traces go to an exporter; check the OTEL_ variables", "exporter", name, "error", err)
+			continue
+		}
+		options = append(options, sdk.WithBatcher(exporter))
+	}
+	return options
 }
 
 // Start sets an exporter up by the standard OTEL_ variables.
@@ -53,17 +81,13 @@ func Start(ctx context.Context, logger *slog.Logger) (*Exporter, error) {
 		}
 	}
 	otel.SetErrorHandler(otel.ErrorHandlerFunc(func(err error) { logger.Warn("OpenTelemetry reports an error", "error", err) }))
-	exporter, err := autoexport.NewSpanExporter(ctx)
-	if err != nil {
-		return nil, err
-	}
 	self, err := resource.New(ctx,
 		resource.WithAttributes(attribute.String("service.name", "baton"), attribute.String("service.version", release.Version())),
 		resource.WithHost(), resource.WithTelemetrySDK(), resource.WithFromEnv())
 	if err != nil {
-		return nil, err
+		logger.Warn("traces may lack some attributes; check OTEL_RESOURCE_ATTRIBUTES", "error", err)
 	}
-	provider := sdk.NewTracerProvider(sdk.WithBatcher(exporter), sdk.WithResource(self))
+	provider := sdk.NewTracerProvider(append(batchers(ctx, logger), sdk.WithResource(self))...)
 	return &Exporter{provider, provider.Tracer("baton")}, nil
 }
 
