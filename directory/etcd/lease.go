@@ -195,7 +195,7 @@ func (l *lease) announceLease() {
 
 func (l *lease) Record() directory.Record {
 	record, h := l.claimed, l.hold.Load()
-	record.Name, record.Epoch, record.Meta = h.name, h.epoch, *l.meta.Load()
+	record.Name, record.Epoch, record.Meta = h.name, h.epoch, bytes.Clone(*l.meta.Load())
 	return record
 }
 

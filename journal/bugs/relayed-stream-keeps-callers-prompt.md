@@ -8,8 +8,8 @@
 
 - A gateway kept the caller's cursor secrets, so wiping them changed its key.
 - Nodes shared a spec's slices with the model, and with callers of `Spec`.
-- `Gateway.View` and the directory in memory gave out their own `Meta`.
-- The proxy kept the caller's shares.
+- `Gateway.View`, leases and the directory in memory gave out their own `Meta`.
+- The proxy kept the caller's shares, and a directory member its peers.
 - An append to the client's `Seen` or `Tokens` wrote where the stream keeps its next token.
 
 `Stream.Take` and the client's `Seen` still return slices that their comments call read-only.

@@ -84,6 +84,7 @@ type Member struct {
 // Start returns once the member listens, and ctx bounds only that. The member then finds the
 // others by itself, and takes clients once it is a voter.
 func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
+	cfg.Peers = maps.Clone(cfg.Peers)
 	if len(cfg.Peers) == 0 {
 		cfg.Peers = map[string]string{cfg.Name: cfg.PeerAddress}
 	}

@@ -71,6 +71,10 @@ func (s suite) claimAndLookUp() {
 	if _, err := s.dir.Lookup(s.Context(), s.prefix+"a"); !errors.Is(err, directory.ErrNotFound) {
 		s.Fatalf("Lookup of a free name: %v", err)
 	}
+	other := s.claim("b")
+	if clear(other.Record().Meta); other.Record().Meta[1] == 0 {
+		s.Error("a reader changed a lease's record")
+	}
 	s.claim("a#0") // a longer name is another name, whatever its characters
 	held := s.claim("a")
 	if left := held.Remaining(); left <= 0 || left > s.lease {
