@@ -3,10 +3,13 @@ package cli
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+
+	"fernhollow.example/baton/internal/sys/wholefile"
 )
 
 const cursorPurpose = "cursors"
@@ -36,12 +39,15 @@ func (c *gatewayCommand) cursorSecrets(historyDir string, logger *slog.Logger) (
 // sharedSecret reads a file, which the first process to come fills with random text.
 func sharedSecret(path string) ([]byte, error) {
 	secret, err := os.ReadFile(path)
+	if err == nil && len(secret) == 0 {
+		return nil, fmt.Errorf("%s is empty; delete it", path)
+	}
 	if !errors.Is(err, fs.ErrNotExist) {
 		return secret, err
 	}
 	draft := path + "." + rand.Text()
 	defer os.Remove(draft)
-	err = os.WriteFile(draft, []byte(rand.Text()), 0o600)
+	err = wholefile.Replace(draft, draft+".new", []byte(rand.Text()))
 	if err == nil {
 		err = os.Link(draft, path) // Unlike a rename, this cannot replace a secret that is in use.
 	}

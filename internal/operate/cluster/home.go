@@ -4,10 +4,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"fernhollow.example/baton/internal/sys/wholefile"
 )
 
 // home is a cluster's folder:
@@ -115,6 +118,8 @@ func (h home) directoryPorts(ports *Ports, members int) (memberPorts, error) {
 				return memberPorts{}, err
 			}
 		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return memberPorts{}, fmt.Errorf("%s cannot be read; delete its folder to start a new directory: %w", file, err)
 	}
 	first, err := ports.Choose(2 * members)
 	if err != nil {
@@ -125,5 +130,5 @@ func (h home) directoryPorts(ports *Ports, members int) (memberPorts, error) {
 	}
 	chosen := memberPorts{First: first, Members: members}
 	saved, _ := json.Marshal(chosen) // plain fields cannot fail
-	return chosen, os.WriteFile(file, saved, 0o600)
+	return chosen, wholefile.Replace(file, file+".new", saved)
 }

@@ -68,3 +68,14 @@ func TestDirectoryIsKeptOnlyIfItsPortsAndSizeAre(t *testing.T) {
 		t.Error("a member of three was kept for a directory of one")
 	}
 }
+
+func TestOldMembersNeverGetNewPorts(t *testing.T) {
+	h := home(t.TempDir())
+	must(t, os.MkdirAll(h.path(memberName(0)), 0o700))
+	must(t, os.WriteFile(h.portsFile(), nil, 0o600))
+	var ports Ports
+	defer ports.Release()
+	if _, err := h.directoryPorts(&ports, 1); err == nil || !strings.Contains(err.Error(), h.portsFile()) {
+		t.Errorf("an empty file of ports gave %v", err)
+	}
+}

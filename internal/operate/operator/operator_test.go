@@ -2,6 +2,7 @@ package operator
 
 import (
 	"encoding/base64"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -86,5 +87,15 @@ func TestTokenFiles(t *testing.T) {
 func TestEachKeyHasItsOwnToken(t *testing.T) {
 	if a, b := DeriveToken(key.Generate()), DeriveToken(key.Generate()); a == b || !wellFormed.MatchString(string(a)) {
 		t.Errorf("got %q and %q", a, b)
+	}
+}
+
+func TestAnEmptyTokenFileIsFilled(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "token")
+	if err := errors.Join(os.WriteFile(path, nil, 0o600), EnsureToken(path)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := LoadToken(path); err != nil {
+		t.Error(err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"fernhollow.example/baton/internal/base/textfile"
+	"fernhollow.example/baton/internal/sys/wholefile"
 	"fernhollow.example/baton/key"
 )
 
@@ -39,13 +40,15 @@ func LoadToken(path string) (Token, error) {
 	return Token(token), nil
 }
 
-// EnsureToken writes a random token that only this user can read, unless the file exists.
+// EnsureToken writes a random token that only this user can read, unless the file has something.
+// A power cut can have left it empty.
 func EnsureToken(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+	info, err := os.Stat(path)
+	if empty := err == nil && info.Size() == 0; !empty && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return os.WriteFile(path, []byte(rand.Text()+"\n"), 0o600)
+	return wholefile.Replace(path, path+"."+rand.Text(), []byte(rand.Text()+"\n"))
 }
