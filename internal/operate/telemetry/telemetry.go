@@ -56,7 +56,7 @@ func batchers(ctx context.Context, logger *slog.Logger) (options []sdk.TracerPro
 	if len(names) == 0 {
 		names = []string{"otlp"}
 	}
-	defer os.Setenv(exporterVariable, os.Getenv(exporterVariable)) //nolint:errcheck // the value came from there
+	defer os.Setenv(exporterVariable, os.Getenv(exporterVariable))
 	for _, name := range names {
 		_ = os.Setenv(exporterVariable, name) // autoexport takes one name, and only from here
 		exporter, err := autoexport.NewSpanExporter(ctx)
