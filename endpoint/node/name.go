@@ -121,6 +121,7 @@ func (n *Node) claimWhenFree(ctx context.Context, name string, held func() error
 		if tries == int(8*directory.DefaultLease/claimEvery) { // longer than a usual drain
 			n.config.Logger.Warn("waiting for a name that another process holds", "name", name)
 		}
+		n.listGuest(ctx, name)
 		if err := held(); err != nil {
 			return err
 		}
@@ -129,6 +130,9 @@ func (n *Node) claimWhenFree(ctx context.Context, name string, held func() error
 		}
 	}
 }
+
+// ErrNotYet is how an approval has [Node.TakeOver] wait, and ask again.
+var ErrNotYet = errors.New("the holder is still needed")
 
 // TakeOver serves under a temporary name, asks the holder of a name to drain, and then claims it.
 // A holder that does not answer loses the name when its lease ends. If approve returns an error
@@ -141,12 +145,14 @@ func (n *Node) TakeOver(ctx context.Context, name, temporary string, approve fun
 	return n.claimWhenFree(ctx, name, func() error {
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
 		defer cancel()
-		holder, err := n.config.Directory.Lookup(ctx, name)
+		holder, err := n.holderOrGuest(ctx, name)
 		// The holder is this node if a try of a refused claim got through late. That lease runs out.
 		if err != nil || holder.Instance == draining || holder.Instance == n.instance() {
 			return nil
 		}
-		if err := approve(holder); err != nil {
+		if err := approve(holder); errors.Is(err, ErrNotYet) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		_, err = Ask(ctx, n.config.Transport, holder, TopicDrain, "")

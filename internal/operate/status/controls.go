@@ -9,7 +9,7 @@ import (
 
 // Obey adds the operators' controls, and marks the processes that they cordon.
 func (r *Report) Obey(controls control.Controls) {
-	r.Controls = controls
+	r.Controls = control.Controls{Serial: controls.Serial, Cordons: controls.Cordons, Shares: controls.Shares}
 	for i, p := range r.Gateways { // a cordoned one tells the others that it is draining
 		if controls.Cordoned(p.Host, p.Zone) && p.State == Draining {
 			r.Gateways[i].State = Cordoned
@@ -47,6 +47,19 @@ func (r Report) LastAt(place control.Place, controls control.Controls) (jobs []s
 	}
 	slices.Sort(jobs)
 	return jobs
+}
+
+// OnlyAt is LastAt for ending a place's processes, which count though they be cordoned: lifting that would bring them back.
+func (r Report) OnlyAt(place control.Place) []string {
+	r.Gateways, r.Endpoints = slices.Clone(r.Gateways), slices.Clone(r.Endpoints)
+	for _, rows := range [][]Process{r.Gateways, r.Endpoints} {
+		for i, p := range rows {
+			if p.State == Cordoned && place.Has(p.Host, p.Zone) {
+				rows[i].State = Serving
+			}
+		}
+	}
+	return r.LastAt(place, control.Controls{})
 }
 
 // At returns the gateways and stages at a place.
