@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/base/guard"
+	"fernhollow.example/baton/internal/stage/warmup"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
@@ -29,7 +30,8 @@ var (
 // engineRecord is what the holder has seen of its engine.
 type engineRecord struct {
 	// canaries is how many of the next calls are canaries, since a call has failed.
-	canaries int
+	canaries     int
+	canariesTook time.Duration
 	// goodInput is a first position that the engine has computed, or nil. A made-up one could fail by itself,
 	// and so could this one under another sampling than goodSampling, or as the end of a shorter prompt than goodPrompt.
 	goodInput    []byte
@@ -59,9 +61,9 @@ func (h *Holder) callFailed(err error, bindings int) wire.Dropped {
 		h.engine.fail(err)
 	}
 	if h.engine.failure == nil {
-		// One would seldom catch an engine that fails now and then. Streams wait meanwhile, so a slow engine gets few.
+		// One would seldom catch an engine that fails now and then.
 		const most = 32
-		h.engine.canaries = int(min(checkEvery/max(h.costs.Run.Of(1), 1)+1, most))
+		h.engine.canaries, h.engine.canariesTook = most, 0
 	}
 	return wire.Dropped{Cause: wire.ModelFailed, Call: uint32(h.stats.FailedCalls)}
 }
@@ -88,11 +90,29 @@ func (h *Holder) nextOwnCall(now clock.Time) ownCall {
 	return h.nextProbeCall(now)
 }
 
-// newCanary returns a step that a working engine can compute.
+// newCanary returns a step that the engine has computed before. If there is none, it makes no call.
 func (h *Holder) newCanary() *canaryStep {
-	step := model.Step{Count: 1, PromptLength: max(h.engine.goodPrompt, 1), In: make([]byte, h.inBytes), Out: make([]byte, h.outBytes)}
-	copy(step.In, h.engine.goodInput)
-	return &canaryStep{step, h.engine.goodSampling}
+	in, prompt, sampling := h.goodStep()
+	return &canaryStep{model.Step{Count: 1, PromptLength: prompt, In: in, Out: make([]byte, h.outBytes)}, sampling}
+}
+
+// goodStep returns the first position of a request, a replay or the warm-up. The input is nil if none has worked.
+func (h *Holder) goodStep() (in []byte, prompt int, sampling model.Sampling) {
+	switch e, replayed := &h.engine, &h.probes.first; {
+	case e.goodInput != nil:
+		return bytes.Clone(e.goodInput), e.goodPrompt, e.goodSampling
+	case h.probes.firstAnswer != 0:
+		return []byte(replayed.Inputs[:h.inBytes]), replayed.PromptLength, replayed.Sampling
+	case h.config.WarmUpPace > 0:
+		return warmup.FirstPosition(h.config.Spec, h.config.Stage), 1, sampling
+	}
+	return nil, 0, sampling
+}
+
+// vets reports whether the job's step comes just after a canary's call.
+func (j *Job) vets() bool {
+	canary, ok := j.vetting.(*canaryStep)
+	return ok && canary.In != nil
 }
 
 type canaryStep struct {
@@ -101,13 +121,19 @@ type canaryStep struct {
 }
 
 func (c *canaryStep) run(engine model.Engine) error {
+	if c.In == nil {
+		return nil
+	}
 	c.State = engine.NewState(c.sampling)
 	defer c.State.Close()
 	return engine.Run([]model.Step{c.Step})
 }
 
-func (*canaryStep) finish(h *Holder, err error, _ clock.Time) {
+func (*canaryStep) finish(h *Holder, err error, now clock.Time) {
 	h.engine.canaries--
+	if h.engine.canariesTook += now - h.job.startedAt; h.engine.canariesTook > checkEvery {
+		h.engine.canaries = 0 // streams wait meanwhile, so a slow engine gets few
+	}
 	if err != nil {
 		h.engine.canaries = 0
 		h.engine.fail(fmt.Errorf("%w: %w", ErrBroken, err))
@@ -168,7 +194,7 @@ func (h *Holder) announce(least wire.Level) {
 	}
 	for i, b := range job.bindings {
 		if step := &job.steps[i]; named(i) {
-			h.tellCall(b, wire.InCall{Steps: count, Vetted: job.vetting != nil, Positions: wire.Span{From: step.Position, To: step.Position + step.Count}})
+			h.tellCall(b, wire.InCall{Steps: count, Vetted: job.vets(), Positions: wire.Span{From: step.Position, To: step.Position + step.Count}})
 		}
 	}
 	for i := range job.transfers {
