@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton/directory"
@@ -34,9 +35,10 @@ type party struct {
 	stop    func()
 	report  func(step string)
 
-	frozen  sync.RWMutex
-	leases  sync.Map // of directory.Lease
-	sockets sync.Map // of what has a Close
+	frozen    sync.RWMutex
+	wasFrozen atomic.Bool
+	leases    sync.Map // of directory.Lease
+	sockets   sync.Map // of what has a Close
 }
 
 func (p *party) serve() (*call.Server, error) {
@@ -61,6 +63,7 @@ func (p *party) step(name string) {
 
 // freeze stops the party until its leases have lapsed, and then until wake is closed.
 func (p *party) freeze(wake <-chan struct{}) {
+	p.wasFrozen.Store(true)
 	p.frozen.Lock()
 	time.AfterFunc(directory.DefaultLease, func() {
 		defer p.frozen.Unlock()
@@ -134,6 +137,14 @@ func (l partyLease) Release(ctx context.Context) error {
 	l.party.step("releases the " + role(l.Record().Name))
 	defer l.party.step("has released the " + role(l.Record().Name))
 	return l.Lease.Release(ctx)
+}
+
+// Remaining hides the renewals that the directory in memory goes on making for a frozen party.
+func (l partyLease) Remaining() time.Duration {
+	if left := l.Lease.Remaining(); !l.party.wasFrozen.Load() {
+		return left
+	}
+	return 0
 }
 
 func (l partyLease) Abandon() {

@@ -17,3 +17,5 @@
 **Other options.** A check of the context before the acknowledgement cures the tester's case. But the spare would still take a closed link for the commitment, and the old holder also closes links on failure. So it would be unsafe to offer the state again.
 
 **A wrong guess.** The test was expected to show this bug as first written, and did not. In one process the spare's goodbye came at once, and fenced its acknowledgement. The test now slows a stopped party's sends.
+
+**A fault in the test.** In one of eight runs it lost the state after a spare's pause. The directory in memory kept renewing a frozen party's lease, so the party could prove a name that it had lost. That cause was read, not traced. A frozen party now gets no renewals.
