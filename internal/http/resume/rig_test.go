@@ -32,7 +32,7 @@ type fake struct {
 	gap      time.Duration // between tokens
 	posts    int
 	cursors  []string
-	firsts int // posts that said that they were a first try
+	firsts   int  // posts that said that they were a first try
 	stays    bool // what the last post asked of a drain
 	sessions []*io.PipeWriter
 

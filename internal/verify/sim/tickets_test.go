@@ -10,11 +10,10 @@ import (
 )
 
 // unheardTry has a gateway start a request, of which its client hears nothing.
-func (s *script) unheardTry(c *client, request owner.Request, gateway *process) *stream {
+func (s *script) unheardTry(c *client, request owner.Request, gateway *process) {
 	try := &stream{client: c, ticket: ticket{gateway: gateway}}
 	owner.NameRequest(&request, s.spec, true)
 	gateway.turn(func(now clock.Time) { try.offer(&request, try, now) })
-	return try
 }
 
 func TestTriesWithOneTicketRunEachStepOnce(t *testing.T) {
