@@ -13,8 +13,13 @@ import (
 // newCells returns three gateways, each of which has a cell of two replicas to itself, and a request whose prefix the first has stored.
 func newCells(t *testing.T) (*cluster, []*baton.Gateway, baton.Request) {
 	t.Helper()
+	return newCellsOf(t, fake.Config{Stages: 2, Work: 500, StateBytes: 64, ActivationBytes: 64, StepDelay: 2 * time.Millisecond}, 300)
+}
+
+func newCellsOf(t *testing.T, config fake.Config, stored int) (*cluster, []*baton.Gateway, baton.Request) {
+	t.Helper()
 	t.Parallel()
-	m, err := fake.New(fake.Config{Stages: 2, Work: 500, StateBytes: 64, ActivationBytes: 64, StepDelay: 2 * time.Millisecond})
+	m, err := fake.New(config)
 	must(t, err)
 	c := newClusterOf(t, m, 6)
 	var gateways []*baton.Gateway
@@ -26,12 +31,12 @@ func newCells(t *testing.T) (*cluster, []*baton.Gateway, baton.Request) {
 	eventually(t, 5*time.Second, "three cells serve", func() bool {
 		return !slices.ContainsFunc(gateways, func(g *baton.Gateway) bool { return g.Stats().Cells != 3 || g.Ready() != nil })
 	})
-	first, err := gateways[0].Generate(t.Context(), baton.Request{Prompt: prompt(1, 300), MaxTokens: 2})
+	first, err := gateways[0].Generate(t.Context(), baton.Request{Prompt: prompt(1, stored), MaxTokens: 2})
 	must(t, err)
 	for _, err := range first.Tokens() {
 		must(t, err)
 	}
-	return c, gateways, baton.Request{Prompt: prompt(1, 330), MaxTokens: 300, RequestID: "turn"}
+	return c, gateways, baton.Request{Prompt: prompt(1, stored+30), MaxTokens: 300, RequestID: "turn"}
 }
 
 // relayed starts a request once the news of its prefix has reached the first gateway.

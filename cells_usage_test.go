@@ -74,3 +74,15 @@ func TestRelayedRequestIsBilledOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestARelayedStreamKnowsWhatItsPromptCost(t *testing.T) {
+	_, gateways, request := newCellsOf(t, fake.Config{Stages: 2, Work: 1, StateBytes: 32, ActivationBytes: 32, CallCost: 150 * time.Millisecond}, 2400)
+	request.Prompt = prompt(1, 4400)
+	time.Sleep(300 * time.Millisecond) // for the news of its prefix
+	stream, err := gateways[1].Generate(t.Context(), request)
+	must(t, err)
+	eventually(t, 20*time.Second, "the other cell reports progress", func() bool { return baton.HasHeardOfPrefill(stream) })
+	if stream.Close(); stream.ComputedTokens() == 0 {
+		t.Error("it computed nothing")
+	}
+}

@@ -38,3 +38,9 @@ func PointCursorAt(g *Gateway, request, other Request) string {
 	place.ID = theirPlace.ID
 	return string(place.Encode(nil, theirs))
 }
+
+// HasHeardOfPrefill reports whether a stream is relayed, and has been told that part of its prompt is computed.
+func HasHeardOfPrefill(s *Stream) (heard bool) {
+	s.gateway.process.Node.Inspect(func(clock.Time) { heard = s.relayed != nil && s.relayed.Computed() > 0 })
+	return heard
+}

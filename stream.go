@@ -38,6 +38,7 @@ type Stream struct {
 	err       error
 	endOfText bool
 	cached    int // of the prompt, when the completion was first accepted
+	computed  int // see ComputedTokens
 	reused    int // positions that this generation found stored
 	where     owner.Whereabouts
 	route     []link.Identity
@@ -153,6 +154,14 @@ func (s *Stream) CachedTokens() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.cached
+}
+
+// ComputedTokens returns how much of the prompt the generation had computed by its end, and 0 until then.
+// Later requests may find that cached, even if this one gave no token. In another cell, its last 200 ms are left out.
+func (s *Stream) ComputedTokens() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.computed
 }
 
 // AppendCursor appends the cursor of a client that has the first n output tokens, those seen
@@ -308,6 +317,7 @@ func (k *sink) Moved(m owner.Move) {
 func (k *sink) End(err error, endOfText bool) {
 	k.unwatch()
 	k.noteEnd(err)
+	k.noteComputed()
 	if len(k.tokens) == 0 {
 		k.countPrompt(-1)
 	}
@@ -323,4 +333,14 @@ func (k *sink) End(err error, endOfText bool) {
 		k.gateway.hooks.add(func() { hook(trace) })
 	}
 	(*Stream)(k).finish(err, endOfText)
+}
+
+func (k *sink) noteComputed() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.relayed != nil {
+		k.computed = k.relayed.Computed()
+	} else if k.generation != nil {
+		k.computed = k.generation.Computed()
+	}
 }

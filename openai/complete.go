@@ -236,8 +236,8 @@ func (s *Server) reportNames(w http.ResponseWriter) {
 }
 
 func (c *completion) close(account *account) {
-	c.stopMeter()
 	c.generation.Close()
+	c.stopMeter()
 	c.stopReading()
 	c.memory.Close()
 	account.live.Add(-1)

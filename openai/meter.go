@@ -27,6 +27,8 @@ type Usage struct {
 	// CachedTokens are part of PromptTokens. OutputTokens counts those whose write to the client has begun,
 	// or that were made for an unstreamed reply before its client left.
 	PromptTokens, CachedTokens, OutputTokens int
+	// ComputedTokens is [baton.Stream.ComputedTokens], if there is no output.
+	ComputedTokens int
 }
 
 // Outcome is how a request's stay at a gateway ended.
@@ -70,6 +72,9 @@ func (s *Server) startMeter(c *completion, account *account) {
 	c.delivery.end = s.meter(func() Usage {
 		usage := start
 		usage.OutputTokens, usage.CachedTokens = int(c.delivery.tokens.Load())-paid, c.generation.CachedTokens()
+		if usage.OutputTokens == 0 && len(c.Seen) == 0 {
+			usage.ComputedTokens = c.generation.ComputedTokens()
+		}
 		return usage
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/base/ticket"
@@ -121,5 +122,25 @@ func TestReplaysPastTheLimitAreBilledAsNewRequests(t *testing.T) {
 		if len(bills) != 1+3 {
 			t.Errorf("seven requests with one %s have %d bills", header, len(bills))
 		}
+	}
+}
+
+func TestLeavingBeforeTheFirstTokenPaysForWhatWasComputed(t *testing.T) {
+	t.Parallel()
+	ends, c := make(chan metered, 1), newCluster(t).start(1)
+	f := c.front(withMeter(ends))
+	ofLength := func(tokens int) string { return askf(`"prompt":%v,"stream":true`, strings.Repeat("a", tokens)) }
+	const stored = 4096
+	f.post(ofLength(stored + 1)).body()
+	<-ends
+	release := c.holdAt(3 * stored)
+	left := f.post(ofLength(4 * stored))
+	await(t, "most of the prompt", func() bool { return c.trapsLeft() == 0 })
+	time.Sleep(300 * time.Millisecond) // for the results so far to reach the gateway
+	_ = left.Body.Close()
+	got := <-ends
+	release()
+	if got.ComputedTokens < stored || got.ComputedTokens > 2*stored {
+		t.Errorf("about %d new positions were computed, and the meter has %+v", 2*stored, got)
 	}
 }

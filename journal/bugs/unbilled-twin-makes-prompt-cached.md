@@ -8,6 +8,10 @@
 
 **Fix.** A client that leaves pays for the work done so far, streamed or not. That was already so through the proxy. An unstreamed request that the cluster fails is still free.
 
-**Test.** `TestLeavingAnUnstreamedRequestDoesNotMakeItFree`.
+That was not enough. A copy that was left just before its first token was still free, and the next request found 18,944 of 20,000 tokens cached. So a line with no output now says how much of its prompt was computed, and the sum bills that. A relayed stream learns the figure from its reports of progress, so its last 200 ms are not billed.
+
+**Test.** `TestLeavingAnUnstreamedRequestDoesNotMakeItFree`, `TestLeavingBeforeTheFirstTokenPaysForWhatWasComputed`, `TestARelayedStreamKnowsWhatItsPromptCost` and `TestAPromptThatWasComputedIsPaidForOnce`.
 
 **Cost.** A client whose timeout is too short now pays for the replies that it gives up.
+
+**What was rejected.** Billing the whole prompt of every cancelled request would charge for batch work that never ran, and would change the sums of old files.

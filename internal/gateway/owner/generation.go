@@ -161,6 +161,7 @@ type Generation struct {
 	preemptedAs uint64
 	left        leftState
 	born, rival time.Duration // see wire.Bind, and wire.Preempt.For
+	computed    int           // by its earlier routes; see Computed
 	noteBytes   int           // see Request
 	tier        wire.Tier
 
@@ -365,6 +366,7 @@ func (o *Owner) unroute(g *Generation, ending record.Ending, leaves wire.Unbind,
 	}
 	o.record(ended, g, now)
 	g.earlier = g.whereabouts()
+	g.computed = g.Computed()
 	g.in.Seal(&o.coder)
 	o.byID.Delete(g.id)
 	g.id, g.held, leaves.Delivered = 0, 0, g.in.Cursor

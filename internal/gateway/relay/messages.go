@@ -86,7 +86,10 @@ type token struct {
 }
 
 // progressed tells of progress that brought no token.
-type progressed struct{ ago time.Duration }
+type progressed struct {
+	ago      time.Duration
+	computed int
+}
 
 type moved owner.Move
 
@@ -110,8 +113,11 @@ func (*moved) kind() uint8     { return kindMoved }
 func (*preempted) kind() uint8 { return kindPreempted }
 func (*ended) kind() uint8     { return kindEnded }
 
-func (*progressed) kind() uint8             { return kindProgressed }
-func (m *progressed) fields(c *codec.Codec) { c.Span(&m.ago) }
+func (*progressed) kind() uint8 { return kindProgressed }
+func (m *progressed) fields(c *codec.Codec) {
+	c.Span(&m.ago)
+	c.Count(&m.computed)
+}
 
 func (m *ask) fields(c *codec.Codec) {
 	wire.KeyFields(c, &m.request)

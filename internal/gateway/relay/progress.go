@@ -22,11 +22,14 @@ func (r *Relay) tellProgress(now clock.Time) {
 		for _, number := range slices.Sorted(maps.Keys(f.guests)) {
 			if g := f.guests[number]; g.generation.ProgressAt() > g.toldAt {
 				g.toldAt = g.generation.ProgressAt()
-				g.send(&progressed{now - g.toldAt})
+				g.send(&progressed{now - g.toldAt, g.generation.Computed()})
 			}
 		}
 	}
 }
+
+// Computed is [owner.Generation.Computed], as of the last report of progress.
+func (s *Stream) Computed() int { return s.computed }
 
 func (s *Stream) noteProgress(at clock.Time) { s.progressAt, s.tried = max(s.progressAt, at), nil }
 

@@ -30,20 +30,21 @@ const (
 
 // line is the stored format. V must stay first, since readers find a line's start by it.
 type line struct {
-	V            int            `json:"v"`
-	ID           string         `json:"id"`
-	RequestID    string         `json:"request_id,omitempty"`
-	Accepted     time.Time      `json:"accepted"`
-	Key          string         `json:"key"`
-	KeyUnknown   bool           `json:"key_unknown,omitzero"`
-	Tier         string         `json:"tier"`
-	Model        string         `json:"model"`
-	ModelVersion string         `json:"model_version"`
-	PromptTokens uint32         `json:"prompt_tokens"`
-	CachedTokens uint32         `json:"cached_tokens"`
-	OutputTokens uint32         `json:"output_tokens"`
-	Outcome      openai.Outcome `json:"outcome"`
-	Lines        uint32         `json:"lines,omitzero"`
+	V              int            `json:"v"`
+	ID             string         `json:"id"`
+	RequestID      string         `json:"request_id,omitempty"`
+	Accepted       time.Time      `json:"accepted"`
+	Key            string         `json:"key"`
+	KeyUnknown     bool           `json:"key_unknown,omitzero"`
+	Tier           string         `json:"tier"`
+	Model          string         `json:"model"`
+	ModelVersion   string         `json:"model_version"`
+	PromptTokens   uint32         `json:"prompt_tokens"`
+	CachedTokens   uint32         `json:"cached_tokens"`
+	OutputTokens   uint32         `json:"output_tokens"`
+	ComputedTokens uint32         `json:"computed_tokens,omitzero"`
+	Outcome        openai.Outcome `json:"outcome"`
+	Lines          uint32         `json:"lines,omitzero"`
 }
 
 func lineOf(u openai.Usage, outcome openai.Outcome) line {
@@ -51,6 +52,7 @@ func lineOf(u openai.Usage, outcome openai.Outcome) line {
 		V: version, ID: u.ID, RequestID: u.RequestID, Accepted: u.Accepted.UTC(), Key: u.KeyName, Tier: u.Tier.String(),
 		KeyUnknown: u.KeyUnknown, Model: u.Model, ModelVersion: u.ModelVersion,
 		PromptTokens: uint32(u.PromptTokens), CachedTokens: uint32(u.CachedTokens), OutputTokens: uint32(u.OutputTokens), Outcome: outcome,
+		ComputedTokens: uint32(u.ComputedTokens),
 	}
 }
 

@@ -34,8 +34,8 @@ type Report struct {
 	Rows []Row `json:"rows"`
 	// Unended counts the requests that are known only from a snapshot: they still run, or a crash cut them.
 	Unended uint64 `json:"unended_requests"`
-	// Unanswered counts the requests that no row has, since their clients got no token. A client
-	// that gives up on a gateway sends such a request again under a new id.
+	// Unanswered counts the requests that no row has, since they gave no token, and either failed or
+	// computed nothing. A client that gives up on a gateway sends such a request again under a new id.
 	Unanswered uint64 `json:"unanswered_requests"`
 	// Torn counts the lines that were cut short, and Dropped those that gateways had no room for.
 	Torn    uint64 `json:"torn_lines"`
@@ -87,16 +87,25 @@ func requestOf(l *line) request {
 		r.progress = completed
 	default:
 	}
+	if !r.answered() {
+		r.prompt, r.cached = l.ComputedTokens, 0
+		if l.Outcome == openai.Failed {
+			r.prompt = 0
+		}
+	}
 	if !l.KeyUnknown {
 		r.naming = r.output*uint32(completed+1) + uint32(r.progress)
 	}
 	return r
 }
 
+// answered is false for a request that ended before its first token. Its prompt is then only the part that was computed.
+func (r request) answered() bool { return r.output > 0 || r.progress == completed }
+
 // isPast leaves no tie that could make a sum depend on the order of the files.
 func (r request) isPast(other request) bool {
 	return cmp.Or(cmp.Compare(r.output, other.output), cmp.Compare(r.progress, other.progress),
-		cmp.Compare(r.cached, other.cached), r.payer.Value().compare(other.payer.Value())) > 0
+		cmp.Compare(r.prompt, other.prompt), cmp.Compare(r.cached, other.cached), r.payer.Value().compare(other.payer.Value())) > 0
 }
 
 var tierRanks = map[string]int{"batch": -1, "priority": 1}
@@ -109,6 +118,9 @@ func merge(further, other request) request {
 	}
 	if other.naming > further.naming {
 		further.payer, further.naming = unique.Make(payer{other.payer.Value().key, further.payer.Value().tier}), other.naming
+	}
+	if !other.answered() && other.prompt > 0 {
+		further.cached = min(further.cached, further.prompt-min(other.prompt, further.prompt))
 	}
 	if other.output == 0 {
 		return further
@@ -221,7 +233,7 @@ func (l *ledger) sum() Report {
 				report.Dropped += uint64(r.output)
 				continue
 			}
-			if r.output == 0 && r.progress != completed {
+			if !r.answered() && r.prompt == 0 {
 				report.Unanswered++
 				continue
 			}

@@ -162,3 +162,26 @@ func TestALineThatKnewItsKeyNamesThePayer(t *testing.T) {
 		}
 	}
 }
+
+func TestAPromptThatWasComputedIsPaidForOnce(t *testing.T) {
+	left := line{V: version, ID: strings.Repeat("ab", 12), Accepted: time.Now(), Key: "a", Tier: "standard", PromptTokens: 100, Outcome: openai.Cancelled}
+	resumed := left
+	resumed.CachedTokens, resumed.OutputTokens, resumed.Outcome = 90, 5, openai.Completed
+	left.ComputedTokens = 80
+	failed := left
+	failed.Outcome = openai.Failed
+	for text, want := range map[string][2]uint64{
+		string(left.appendTo(nil)):                   {80, 0},
+		string(failed.appendTo(nil)):                 {0, 0},
+		string(resumed.appendTo(left.appendTo(nil))): {100, 20},
+		string(left.appendTo(resumed.appendTo(nil))): {100, 20},
+	} {
+		var got [2]uint64
+		for _, row := range sumOf(t, folderWith(t, "usage.jsonl", text)).Rows {
+			got = [2]uint64{row.PromptTokens, row.CachedTokens}
+		}
+		if got != want {
+			t.Errorf("%s: got %v, want %v", text, got, want)
+		}
+	}
+}
