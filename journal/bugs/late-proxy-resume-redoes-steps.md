@@ -18,6 +18,6 @@
 - Reserving a sixteenth of the memory for results older than 5 s was built. A fleet that is bound by memory then refused requests at 80% of its load, and a resumed prompt that needed all of a stage's memory stalled.
 - Now admission ignores results older than 5 s. They go last when a binding lacks memory, the oldest first. A sixty-fourth of the memory goes only to a generation that runs alone, so ordinary preemption costs no result.
 
-Two seeds then showed state that outstayed its 10 s: 9540, and 1069 of `tiers`. A binding that was in a stuck export or import used to be dropped whole when its results expired. Its save now ends after 5 s by itself, and its state goes when the transfer returns.
+Two seeds then showed state that outstayed its 10 s: 9540, and 1069 of `tiers`. A binding that was in a stuck export or import used to be dropped whole when its results expired. Its save now ends after 5 s by itself, and a replaced one's state goes when the transfer returns. Doing that for every binding also freed a preempted one's memory sooner, and seed 2 of the overfilled fleets then waited 5.2 s, not 4.9. Why was not traced.
 
 A resume that is over 5 s late can still repeat steps, at a stage that is out of memory and has had such a flood.

@@ -27,6 +27,7 @@ func (j *Job) needsPreparing() bool {
 func (j *Job) Prepare(engine model.Engine) {
 	for _, state := range j.closing {
 		_ = guard.Call(func() error { state.Close(); return nil }) // the state is gone either way
+		j.returned.Store(true)
 	}
 	for i := range j.transfers {
 		t := &j.transfers[i]
@@ -45,7 +46,10 @@ func (j *Job) Prepare(engine model.Engine) {
 	if len(j.steps) > 0 {
 		j.err = guard.Call(func() error {
 			for _, b := range j.bindings {
-				b.stateIn(engine)
+				if b.state == nil {
+					b.stateIn(engine)
+					j.returned.Store(true)
+				}
 			}
 			return nil
 		})

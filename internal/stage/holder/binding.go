@@ -482,9 +482,3 @@ func (h *Holder) unpin(b *binding) {
 	h.closeState(b)
 	h.setClaim(b, 0, 0)
 }
-
-func (h *Holder) closeState(b *binding) {
-	if b.state != nil {
-		h.closing, b.state = append(h.closing, b.state), nil
-	}
-}

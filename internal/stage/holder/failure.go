@@ -147,14 +147,18 @@ func (h *Holder) watchEngine(now clock.Time) {
 	if !h.running || h.engine.failure != nil {
 		return
 	}
-	if gap := now - max(h.tickedAt, job.startedAt); gap > 2*watchEvery {
-		job.startedAt, job.untimed = job.startedAt+gap, true
+	if job.returned.Swap(false) {
+		job.returnedAt = h.tickedAt
 	}
+	if gap := now - max(h.tickedAt, job.startedAt); gap > 2*watchEvery {
+		job.startedAt, job.returnedAt, job.untimed = job.startedAt+gap, job.returnedAt+gap, true
+	}
+	hung := now-max(job.startedAt, job.returnedAt) > h.longestJob()
 	switch took := now - job.startedAt; {
-	case took > h.longestJob() && job.Vetting():
+	case hung && job.Vetting():
 		h.engine.fail(fmt.Errorf("%w: %w", ErrBroken, ErrStuck))
 		h.announceEnd()
-	case took > h.longestJob():
+	case hung:
 		h.engine.fail(fmt.Errorf("%w of over %v", ErrStuck, h.longestJob()))
 		h.announceEnd()
 	case took >= wire.LongCall:

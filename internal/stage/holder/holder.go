@@ -126,7 +126,7 @@ type Holder struct {
 	job       Job
 	running   bool
 	unflushed bool // Next has sent messages
-	closing   []model.State
+	unclosed  unclosed
 
 	delays    delayLine
 	engine    engineRecord

@@ -33,6 +33,7 @@ type Job struct {
 	canary     ownCall     // in place of all other work but closing
 	vetting    ownCall     // see wire.Vetted
 	vetted     atomic.Bool // the engine has passed that
+	returned   atomic.Bool // from a Close or a NewState, since returnedAt
 	err        error       // of the steps, or of the canary
 
 	vettingTook            time.Duration
@@ -44,7 +45,7 @@ type Job struct {
 	untimed                bool       // a step was withdrawn, or the process was frozen meanwhile
 	outlastedOwner         bool       // one became absent while it ran
 	expected               time.Duration
-	startedAt              clock.Time
+	startedAt, returnedAt  clock.Time
 }
 
 // Empty reports whether nothing has been added to the job.
@@ -120,7 +121,7 @@ func (j *Job) space(size int) []byte {
 
 // HasWork reports whether Next may return a job.
 func (h *Holder) HasWork(now clock.Time) bool {
-	return len(h.closing) > 0 || h.hasOwnCall() || h.mayFill(now)
+	return len(h.unclosed.states) > 0 || h.hasOwnCall() || h.mayFill(now)
 }
 
 func (h *Holder) mayFill(now clock.Time) bool {
@@ -154,7 +155,7 @@ func (h *Holder) Next(now clock.Time) (job *Job, tick bool) {
 		h.announce(wire.Announced)
 		h.unflushed = true
 	}
-	job.closing, h.closing = h.closing, job.closing[:0]
+	h.addCloses()
 	h.store.StartReads(now)
 	tick, h.unflushed = h.unflushed, false
 	if job.Empty() && len(job.closing) == 0 && job.canary == nil {

@@ -137,5 +137,7 @@ func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 	}
 	h.outgoing.takeBack(t)
 	h.unpin(t.binding())
-	h.finishRetiring(t.binding(), now)
+	if t.binding().replaced { // nobody wants its state
+		h.finishRetiring(t.binding(), now)
+	}
 }

@@ -1,6 +1,7 @@
 package baton_test
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -60,5 +61,51 @@ func TestNoStepStartsIfItsPermitEndsInAnEarlierCall(t *testing.T) {
 		if late.Load() > 0 {
 			t.Errorf("%d steps started after their permit had ended in %s", late.Load(), slow)
 		}
+	}
+}
+
+// slowCloser is a dawdler that declares its longest call.
+type slowCloser struct{ dawdler }
+
+func (m slowCloser) Spec() model.Spec {
+	spec := m.dawdler.Spec()
+	spec.LongestCall, spec.StepDelay = 2*time.Second, 20*time.Millisecond
+	return spec
+}
+
+func TestFreeingManyStatesIsNoHungCall(t *testing.T) {
+	t.Parallel()
+	const streams = 150
+	var made, closed, closedAtLastStep, mostInARow atomic.Int32
+	var m slowCloser
+	m.scripted = scripted{1, func(int, *model.Step) {
+		mostInARow.Store(max(mostInARow.Load(), closed.Load()-closedAtLastStep.Swap(closed.Load())))
+	}}
+	m.in = func(call string) {
+		if call == "NewState" {
+			made.Add(1)
+			return
+		}
+		time.Sleep(25 * time.Millisecond)
+		closed.Add(1)
+	}
+	c := newClusterOf(t, m, 1)
+	gateway := c.startGateway(baton.GatewayConfig{Permit: 2 * time.Second})
+	ctx, hangUp := context.WithCancel(t.Context())
+	defer hangUp()
+	for i := range streams {
+		eventually(t, time.Minute, "an acceptance", func() bool {
+			_, err := gateway.Generate(ctx, baton.Request{Prompt: prompt(i, 2), MaxTokens: 10_000, Sampling: model.Sampling{Seed: 7}})
+			return err == nil
+		})
+	}
+	_, err := gateway.Generate(t.Context(), baton.Request{Prompt: prompt(0, 3), MaxTokens: 10_000})
+	must(t, err)
+	eventually(t, time.Minute, "every state", func() bool { return made.Load() >= streams })
+	hangUp()
+	eventually(t, time.Minute, "their end", func() bool { return closed.Load() >= streams })
+	must(t, c.stages[0][0].Alive())
+	if most := mostInARow.Load(); most > streams/2 {
+		t.Errorf("another stream waited while %d states were closed", most)
 	}
 }
