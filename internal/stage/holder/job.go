@@ -33,17 +33,19 @@ type Job struct {
 	canary     ownCall     // in place of all other work but closing
 	vetting    ownCall     // see wire.Vetted
 	vetted     atomic.Bool // the engine has passed that
+	returned   atomic.Bool // from a Close or a NewState, since returnedAt
 	err        error       // of the steps, or of the canary
 
+	vettingTook            time.Duration
 	open                   bool       // verbs may add to it
 	preparing              bool       // see begin.go
 	positions, transferred int        // of steps, and of transfers
 	level                  wire.Level // the highest of its steps
 	watched                bool       // owners are told of it before it runs
-	untimed                bool       // it has a canary too, or the process was frozen meanwhile
+	untimed                bool       // a step was withdrawn, or the process was frozen meanwhile
 	outlastedOwner         bool       // one became absent while it ran
 	expected               time.Duration
-	startedAt              clock.Time
+	startedAt, returnedAt  clock.Time
 }
 
 // Empty reports whether nothing has been added to the job.
@@ -119,7 +121,7 @@ func (j *Job) space(size int) []byte {
 
 // HasWork reports whether Next may return a job.
 func (h *Holder) HasWork(now clock.Time) bool {
-	return len(h.closing) > 0 || h.hasOwnCall() || h.mayFill(now)
+	return len(h.unclosed.states) > 0 || h.hasOwnCall() || h.mayFill(now)
 }
 
 func (h *Holder) mayFill(now clock.Time) bool {
@@ -147,13 +149,13 @@ func (h *Holder) Next(now clock.Time) (job *Job, tick bool) {
 		job.open = false
 	}
 	if job.level == wire.Vetted {
-		job.vetting, job.untimed = h.newCanary(), true
+		job.vetting = h.newCanary()
 	}
 	if job.watched { // the call may end the process
 		h.announce(wire.Announced)
 		h.unflushed = true
 	}
-	job.closing, h.closing = h.closing, job.closing[:0]
+	h.addCloses()
 	h.store.StartReads(now)
 	tick, h.unflushed = h.unflushed, false
 	if job.Empty() && len(job.closing) == 0 && job.canary == nil {
@@ -185,7 +187,7 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 	h.announceEnd()
 	h.freeUnattended(job, now)
 	h.evictBatch(0, now)
-	h.scheduler.Finished(took, failed || job.untimed, now)
+	h.scheduler.Finished(took-job.vettingTook, failed || job.untimed, now)
 	clear(job.closing)
 	clear(job.transfers)
 	clear(job.steps)
@@ -203,6 +205,7 @@ func (h *Holder) finishSteps(job *Job, now clock.Time) {
 	} else {
 		h.callWorked(&job.steps[0], job.bindings[0].sampling)
 		h.takeSpecimen(job, now)
+		h.probes.noteCall(now-job.startedAt, now)
 	}
 	culprit := -1
 	if blamed, ok := errors.AsType[*model.StepError](job.err); ok && blamed.Index >= 0 && blamed.Index < len(job.steps) {
