@@ -76,8 +76,8 @@ func TestRelayedRequestIsBilledOnce(t *testing.T) {
 }
 
 func TestARelayedStreamKnowsWhatItsPromptCost(t *testing.T) {
-	_, gateways, request := newCellsOf(t, fake.Config{Stages: 2, Work: 1, StateBytes: 32, ActivationBytes: 32, CallCost: 150 * time.Millisecond}, 2400)
-	request.Prompt = prompt(1, 4400)
+	_, gateways, request := newCellsOf(t, fake.Config{Stages: 2, Work: 1, StateBytes: 32, ActivationBytes: 32, CallCost: 150 * time.Millisecond}, 12_000)
+	request.Prompt = prompt(1, 22_000)
 	time.Sleep(300 * time.Millisecond) // for the news of its prefix
 	stream, err := gateways[1].Generate(t.Context(), request)
 	must(t, err)
