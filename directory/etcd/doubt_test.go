@@ -1,6 +1,7 @@
 package etcd_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/internal/conformance"
 	"fernhollow.example/baton/internal/jury"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 func TestEmptyMembersGrantNoNameThatMayBeHeld(t *testing.T) {
@@ -151,4 +153,24 @@ func TestAWatchShowsNoHolderOfAnOldCopy(t *testing.T) {
 	case <-time.After(conformance.Patience):
 		t.Error("the watch shows nothing")
 	}
+}
+
+// Such a snapshot is byte for byte a cluster that was shut down, and it lists nobody to ask.
+func TestKnownASnapshotWithNoGatewayGrantsAHeldName(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	path := b.proxy(b.members[0].ClientAddress)
+	far := etcd.Config{Endpoints: []string{path.address}}
+	var restore func()
+	b.restart(func() { restore = b.snapshotDisk(b.members[0]) })
+	b.juror(far, "witness", "")
+	b.awaitName(b.juror(far, "a", ""), "a")
+	b.awaitJuries(2)
+	defer path.cut()()
+	b.restart(restore)
+	var verdict error
+	if b.juror(etcd.Config{}, "a", "").Name() == "a" {
+		verdict = errors.New("the name has two holders")
+	}
+	known.Fails(t, "snapshot-with-no-gateway-grants-name", verdict)
 }
