@@ -21,18 +21,26 @@ const (
 type demand struct {
 	time                    float64 // in seconds
 	offered, taken, prompts float64 // requests, requests and positions
-	live                    float64 // generations times seconds
+	live, others            float64 // generations times seconds
 	// length and output are those of a typical generation at its end.
 	length, output float64
 	unread         uint64
 	ends           int
-	refusals       *[maxRemembered]uint32 // keeps a retry from counting as new demand
+	age            time.Duration
+	refusals       *[maxRemembered]countedRefusal
 }
 
-func (d *demand) observe(live int, elapsed time.Duration) {
+// countedRefusal keeps a request's retries from counting as new demand, until that has nearly faded.
+type countedRefusal struct {
+	request uint64
+	until   time.Duration // by demand.age
+}
+
+func (d *demand) observe(live, others int, elapsed time.Duration) {
 	elapsed = min(elapsed, demandMemory)
 	left := math.Exp(-float64(elapsed) / float64(demandMemory))
 	d.time, d.live = d.time*left+elapsed.Seconds(), d.live*left+float64(live)*elapsed.Seconds()
+	d.age, d.others = d.age+elapsed, d.others*left+float64(others)*elapsed.Seconds()
 	d.offered, d.taken, d.prompts = d.offered*left, d.taken*left, d.prompts*left
 }
 
@@ -51,23 +59,22 @@ func (d *demand) ended(length, output int) {
 }
 
 // offer counts a request, unless it was refused a moment ago. It returns the request's place in the table.
-func (d *demand) offer(request wire.Key, prompt int) *uint32 {
+func (d *demand) offer(request wire.Key, prompt int) *countedRefusal {
 	if d.refusals == nil {
-		d.refusals = new([maxRemembered]uint32)
+		d.refusals = new([maxRemembered]countedRefusal)
 	}
 	seen := &d.refusals[request[0]%maxRemembered]
-	if *seen != uint32(request[1])|1 {
+	if seen.request != request[1] || d.age >= seen.until {
+		*seen = countedRefusal{request[1], d.age + 2*demandMemory}
 		d.offered, d.prompts = d.offered+1, d.prompts+float64(prompt)
 	}
 	return seen
 }
 
-func (d *demand) refused(request wire.Key, prompt int) {
-	*d.offer(request, prompt) = uint32(request[1]) | 1
-}
+func (d *demand) refused(request wire.Key, prompt int) { d.offer(request, prompt) }
 
 func (d *demand) accepted(request wire.Key, prompt int) {
-	*d.offer(request, prompt) = 0
+	*d.offer(request, prompt) = countedRefusal{}
 	d.taken++
 }
 
@@ -94,15 +101,17 @@ func (d *demand) refusedUnread(total uint64) {
 }
 
 func (d *demand) lately() placement.Demand {
-	return placement.Demand{Requests: d.offered / d.time, Prompts: d.prompts / d.time, Length: d.length, Output: d.output, Live: d.live / d.time}
+	return placement.Demand{
+		Requests: d.offered / d.time, Prompts: d.prompts / d.time, Length: d.length, Output: d.output, Live: d.live / d.time, Others: d.others / d.time,
+	}
 }
 
 func (s *Gateway) observeDemand(now clock.Time) {
-	a, live := &s.admission, s.admission.live
+	a, live, others := &s.admission, s.admission.live, s.fleet.Others()
 	if !s.links.Leased(now) || s.health.LacksStage() { // they pile up, which is no sign of more demand
-		live = 0
+		live, others = 0, 0
 	}
-	a.demand.observe(live, now-a.observedAt)
+	a.demand.observe(live, others, now-a.observedAt)
 	if s.config.RefusedUnread != nil {
 		a.demand.refusedUnread(s.config.RefusedUnread())
 	}

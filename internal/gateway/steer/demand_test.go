@@ -9,7 +9,7 @@ import (
 
 func TestRequestsThatWereRefusedUnreadCountAsTypicalOnes(t *testing.T) {
 	var d demand
-	d.observe(0, time.Second)
+	d.observe(0, 0, time.Second)
 	d.accepted(wire.Key{1, 2}, 100)
 	d.accepted(wire.Key{3, 4}, 300)
 	d.refusedUnread(8)

@@ -66,3 +66,47 @@ func TestAKeyHasItsShareFromItsFirstRequest(t *testing.T) {
 		s.expect(ask("new").refusals == 0, "at the limit on %s, a new key's request was refused", limit)
 	}
 }
+
+func (s *script) replicasNeeded() (needed float64) {
+	for _, gateway := range s.liveGateways() {
+		needed += gateway.owner.Stats().ReplicasNeeded
+	}
+	return needed
+}
+
+func TestALightLoadNeedsAReplicaAndItsPeer(t *testing.T) {
+	t.Parallel()
+	for _, replicaCount := range []int{1, 3} {
+		for busy := 1; busy <= 3; busy++ {
+			s := newScript(t, oneStage, threeGateways, replicas(replicaCount), func(s *setup) { s.cost = 10 * time.Microsecond })
+			for i := range 40 {
+				s.newClient(time.Duration(i)*500*time.Millisecond, 10, 200).via = s.liveGateways()[i%busy]
+			}
+			s.runFor(18 * time.Second)
+			s.expect(math.Ceil(s.replicasNeeded()) == 2, "%d replicas, %d busy gateways: the figure is %.2f", replicaCount, busy, s.replicasNeeded())
+		}
+	}
+}
+
+func TestReplicasNeededCountMemoryAsAdmissionDoes(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, oneStage, replicas(6), func(s *setup) { s.memory, s.stateBytes, s.cost = 256<<10, 256, 10*time.Microsecond })
+	for i := range 110 { // four at a time, of which no two fit one holder
+		s.newClient(time.Duration(i)*300*time.Millisecond, 400, 100)
+	}
+	s.runFor(30 * time.Second)
+	s.expect(s.replicasNeeded() > 5.5, "the figure is %.2f", s.replicasNeeded())
+}
+
+func TestARequestThatKeepsComingKeepsAskingForAReplica(t *testing.T) {
+	s := newScript(t, oneStage, replicas(1))
+	s.crash(s.firstStage(), betweenTurns, false, false)
+	s.runFor(3 * time.Second)
+	prompt := randomPrompt(s.random, 10)
+	for try := range 60 {
+		refusal := s.offer(prompt)
+		if s.runFor(time.Second); refusal == nil || s.replicasNeeded() < 1 {
+			t.Fatalf("try %d got %v, and the figure is %g", try, refusal, s.replicasNeeded())
+		}
+	}
+}
