@@ -29,19 +29,22 @@ func (r *roundTrips) margin() time.Duration { return r.mean + 4*r.deviation }
 type queueing struct {
 	latest, quickest, quickestBefore time.Duration
 	quickestEver                     time.Duration // a queue that never empties makes the recent ones longer
-	shiftAt                          clock.Time
+	latestAt, shiftAt                clock.Time
 }
 
 func (q *queueing) add(sample time.Duration, now clock.Time) {
 	if now >= q.shiftAt {
 		q.quickestBefore, q.quickest, q.shiftAt = cmp.Or(q.quickest, sample), sample, now+quickestFor
 	}
-	q.latest, q.quickest = sample, min(q.quickest, sample)
+	q.latest, q.latestAt, q.quickest = sample, now, min(q.quickest, sample)
 	q.quickestEver = max(min(cmp.Or(q.quickestEver, sample), sample), 1)
 }
 
 func (q *queueing) least() time.Duration { return min(q.quickest, q.quickestBefore) }
 func (q *queueing) time() time.Duration  { return q.latest - q.least() }
+
+// TimedSince reports whether a round trip has been timed after a time. None is on a link that only the peer uses.
+func (s *Session) TimedSince(t clock.Time) bool { return s.queueing.latestAt > t }
 
 // HeldUp reports whether the network has made round trips longer by some time. A busy reader does not count.
 func (s *Session) HeldUp(by time.Duration) bool {

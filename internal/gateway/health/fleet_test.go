@@ -20,6 +20,7 @@ func (quietLink) Bound() bool                      { return false }
 func (quietLink) Awaited() bool                    { return false }
 func (quietLink) FieldBytes() int                  { return 0 }
 func (quietLink) Revoked() bool                    { return false }
+func (quietLink) PermitEnd() clock.Time            { return 0 }
 func (quietLink) Silence(clock.Time) time.Duration { return 0 }
 func (quietLink) Session() *link.Session           { return nil }
 

@@ -12,8 +12,8 @@ import (
 
 // gateway is another gateway.
 type gateway struct {
-	peer link.Peer
-	host string
+	peer       link.Peer
+	host, zone string
 }
 
 // consultation is what other gateways have been asked since some holders were first missed.
@@ -27,8 +27,8 @@ type consultation struct {
 }
 
 // AddGateway takes the directory's entry of another gateway.
-func (d *Detector) AddGateway(peer link.Peer, host string) {
-	d.gateways = append(d.gateways, gateway{peer, host})
+func (d *Detector) AddGateway(peer link.Peer, host, zone string) {
+	d.gateways = append(d.gateways, gateway{peer, host, zone})
 }
 
 // RemoveGateway forgets the gateway of that name, if there is one.

@@ -51,6 +51,7 @@ type Link interface {
 	// Awaited reports whether a poll is unanswered, and Revoked whether the holder is about to lose its work.
 	Awaited() bool
 	Revoked() bool
+	PermitEnd() clock.Time
 	Silence(now clock.Time) time.Duration
 	// Session may return nil.
 	Session() *link.Session
@@ -108,6 +109,7 @@ type domain struct {
 	holders           []*Holder
 	heardAt, failedAt clock.Time
 	dialedAt          clock.Time // see redial
+	touchedAt         clock.Time // it has acknowledged a frame since
 	lastHeard         *Holder
 	inquiry           *inquiry   // the latest
 	timedAt           clock.Time // when it last sent a heartbeat, or answered a poll for another's sake
@@ -145,8 +147,8 @@ type Detector struct {
 	// Suspicions counts the times that a holder's answer was late, and DeadLinks the links between
 	// holders that were reported dead.
 	Suspicions, DeadLinks uint64
-	// Host is the gateway's own machine. It takes effect at the next Set.
-	Host string
+	// Host is the gateway's own machine, and Zone that one's. They take effect at the next Set.
+	Host, Zone string
 
 	config     Config
 	links      *link.Table
@@ -160,6 +162,7 @@ type Detector struct {
 
 	watched           int // holders that run the gateway's work
 	judgedAt          clock.Time
+	touch             touch
 	anyone, elsewhere contact    // with any machine, and with any but the gateway's own
 	candidatesAt      clock.Time // see pollCandidates
 	wantsCandidates   bool
@@ -168,8 +171,8 @@ type Detector struct {
 	strain            strain
 	meeting           meeting
 	queueing          time.Duration // at the latest call of Queueing
-	// These ration all that lateness makes the gateway send. wanted is for grantPolls.
-	polls, candidatePolls, questions, redials budget.Budget
+	// These ration all that lateness makes the gateway send. wanted is room for drawing lots.
+	polls, candidatePolls, rollCalls, questions, redials budget.Budget
 
 	wanted        []*Holder
 	gateways      []gateway
@@ -185,7 +188,7 @@ func New(config Config) *Detector {
 	return &Detector{
 		config: config, byStage: make([][]*Holder, config.Stages),
 		polls: budget.New(pollBurst, pollEvery), candidatePolls: budget.New(pollBurst, pollEvery),
-		questions: budget.New(askBurst, askEvery), redials: budget.New(2*pollBurst, pollEvery),
+		questions: budget.New(askBurst, askEvery), redials: budget.New(2*pollBurst, pollEvery), rollCalls: budget.New(2*pollBurst, pollEvery),
 	}
 }
 
@@ -240,9 +243,11 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	d.noteLinks(h, now)
 	d.noteMeeting(h, now)
 	h.HeardAt, h.domain.heardAt, h.domain.lastHeard = now, now, h
-	d.noteContact(&d.anyone, now)
-	if h.domain != d.own {
-		d.noteContact(&d.elsewhere, now)
+	if s := h.Link.Session(); s == nil || s.Waiting(now) <= 2*d.Permit(h) { // contact goes both ways
+		d.noteContact(&d.anyone, now)
+		if h.domain != d.own {
+			d.noteContact(&d.elsewhere, now)
+		}
 	}
 	h.NoteDrain(report.Draining)
 	h.silence = silence{}
@@ -260,6 +265,7 @@ func (d *Detector) Judge(now clock.Time) (late bool) {
 		late = d.watch(h, now) || late
 		watched += min(h.Link.Running(), 1)
 	}
+	d.judgeTouch(now)
 	d.watched, d.judgedAt = watched, now
 	d.watchProbations(now)
 	d.countStrain(now)
@@ -270,6 +276,8 @@ func (d *Detector) Judge(now clock.Time) (late bool) {
 		d.wantsCandidates = false
 		d.pollCandidates(now)
 	}
+	d.callRoll(now)
+	late = d.watchStages(now) || late
 	d.judgeLinks(now)
 	d.judgeReach(now)
 	d.grantPolls(now)

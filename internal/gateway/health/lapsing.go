@@ -34,7 +34,9 @@ func (d *Detector) FleetIsBehind(now clock.Time) bool {
 		if s == nil || s.Unproven(now) >= 0 {
 			return 0, false
 		}
-		longest = max(longest, s.Queueing())
+		if s.TimedSince(now - usualLease) {
+			longest = max(longest, s.Queueing())
+		}
 		return s.Margin() - s.Quickest(), true
 	})
 	return min(usual, longest) > d.config.Permit

@@ -9,7 +9,7 @@ import (
 
 // This file rations polls. Every kind of doubt calls for some, and there is most doubt when the cluster
 // is short of CPU. Polls that grew with the fleet or with lateness would keep it short for ever.
-// Only two kinds are free: a holder's first, and those for a late heartbeat, which the work bounds.
+// Only three kinds are free: a holder's first, those of watchStages, and those for a late heartbeat, which the work bounds.
 
 const (
 	// A gateway may send pollBurst polls, and one more every pollEvery. The search for witnesses has as many again.
@@ -51,6 +51,38 @@ func (d *Detector) refresh(h *Holder, now clock.Time) {
 	case (h.HeardAt == 0 || h.down || d.Stuck(h) || stale) && now-h.polledAt >= redialEvery:
 		h.wanted, h.polledAt = true, now
 	}
+}
+
+// watchStages keeps in touch with one holder of each stage, while no directory would tell that all of them are lost.
+// It reports whether an answer is on its way.
+func (d *Detector) watchStages(now clock.Time) (awaits bool) {
+	if !d.links.DirectoryIsLate(now) || !d.links.Leased(now) {
+		return false
+	}
+	for _, stage := range d.byStage {
+		var latest *Holder
+		for _, h := range stage {
+			if h.inUse() && (latest == nil || h.HeardAt > latest.HeardAt) {
+				latest = h
+			}
+		}
+		switch {
+		case latest == nil || now-latest.HeardAt < 3*d.Permit(latest): // so they thin out when everything is late
+		case latest.suspect && latest.unanswered >= max(d.timeout(latest), CutOffTime):
+			d.pollBystanders(now, stage...)
+		case latest.Link.Running() > 0:
+		case latest.suspect:
+			if latest.dialedAt == 0 && latest.unanswered >= d.timeout(latest) { // its machine may have restarted, which only a dial shows
+				latest.dialedAt = now
+				latest.Link.Session().TryNewConnection()
+			}
+		case latest.Link.Awaited():
+			awaits = true
+		default:
+			latest.Poll, latest.bystander, awaits = true, true, true
+		}
+	}
+	return awaits
 }
 
 // grantPolls sends as many of the wanted polls as the budget allows. It draws lots, so that holders

@@ -123,5 +123,6 @@ func (d *Detector) aloneWithoutLease(now clock.Time) bool {
 	if 2*proven <= watched {
 		d.inStepAt = now
 	}
-	return 2*silent > watched || now-d.inStepAt > usualLease
+	outnumbered := d.machines && 2*d.touch.silent >= d.touch.machines && !d.ExpectsLease(now)
+	return 2*silent > watched || outnumbered || now-d.inStepAt > usualLease
 }

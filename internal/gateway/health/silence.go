@@ -37,6 +37,7 @@ type silence struct {
 	bystander   bool
 	wanted      bool // a poll waits for the budget
 	suspectedAt clock.Time
+	standsUntil clock.Time // see Retry
 	polledAt    clock.Time
 	dialedAt    clock.Time
 	polls       int
@@ -117,7 +118,7 @@ func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 			d.questionNeighbours(h, now)
 		}
 	}
-	return overdue < unreachableAfter
+	return overdue < unreachableAfter || h.Verdict == Suspect
 }
 
 // inUse reports whether a holder has answered, and has not been given up since.
@@ -142,8 +143,13 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 		// The first loss may be what holds the answer up. Only the packets that came behind it show that.
 		h.noteLoss(now)
 	}
+	if d.outdated(h, now) && d.timedOut(h, now) {
+		h.reopen(now)
+	}
 	h.Revoke, h.likelyLost = d.timedOut(h, now), d.likelyLost(h, now)
-	h.lapsed = h.lapsed && !h.Revoke
+	if h.Revoke {
+		h.noteRevoke(now)
+	}
 	if h.inquiry.suspect == h {
 		h.inquiry.concluded = h.inquiry.concluded || h.Revoke
 		d.inquire(h, now)

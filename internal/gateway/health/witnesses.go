@@ -26,18 +26,30 @@ const (
 
 // inquiry is about one suspect, and stands for its neighbours too while none of them is heard.
 type inquiry struct {
-	suspect   *Holder
-	openedAt  clock.Time
-	askedAt   clock.Time
-	refutedBy clock.Time // when a witness that reaches the suspect will have said so
-	strain    strain     // at askedAt
-	questions []*link.Question
-	beside    []*link.Question // about a neighbour, since the suspect may have exited alone
-	witness   *Holder          // the latest
-	concluded bool             // the suspect was given up
+	suspect  *Holder
+	openedAt clock.Time
+	askedAt  clock.Time
+	// Witnesses are asked once the gateway has been in touch since freshAt. It seemed cut off until doubtedAt.
+	freshAt, doubtedAt clock.Time
+	refutedBy          clock.Time // when a witness that reaches the suspect will have said so
+	strain             strain     // at askedAt
+	questions          []*link.Question
+	beside             []*link.Question // about a neighbour, since the suspect may have exited alone
+	again              *link.Question   // asked at againAt, and only to clear the suspect
+	againAt            clock.Time
+	witness            *Holder // the latest
+	concluded          bool    // the suspect was given up
 }
 
-func (q *inquiry) finding() link.Finding { return findingOf(q.questions) }
+func (q *inquiry) finding() link.Finding {
+	switch {
+	case q == nil:
+		return link.Unanswered
+	case q.again != nil && q.again.Finding == link.Reached:
+		return link.Reached
+	}
+	return findingOf(q.questions)
+}
 
 func findingOf(questions []*link.Question) (found link.Finding) {
 	for _, question := range questions {
@@ -66,7 +78,7 @@ func inquiryAbout(h *Holder, now clock.Time) *inquiry {
 	case m.inquiry.covers(h):
 		return m.inquiry
 	case h.needed():
-		m.inquiry = &inquiry{suspect: h, openedAt: now, refutedBy: clock.Never}
+		m.inquiry = &inquiry{suspect: h, openedAt: now, freshAt: now, refutedBy: clock.Never}
 		return m.inquiry
 	}
 	return nil
@@ -77,15 +89,43 @@ func (d *Detector) inquire(h *Holder, now clock.Time) {
 	if d.lacksWitness(h, now) {
 		d.wantsCandidates = true
 	}
-	if d.questionDue(h, now) && d.questions.Take(now) {
+	q := h.inquiry
+	switch inTouch := d.inTouchSince(h, q.freshAt, now); {
+	case inTouch && d.questionDue(h, now) && d.questions.Take(now):
 		d.askWitnesses(h, now)
+	case !inTouch && (d.links.Lapsing(now) || d.touch.selfVouched):
+		q.doubtedAt = now
+	default:
+		d.askAgain(h, now)
 	}
+}
+
+// askAgain is for a cut that has healed during the witnesses' wait. TCP would repeat their dials too late.
+func (d *Detector) askAgain(h *Holder, now clock.Time) {
+	q := h.inquiry
+	due := q.witness != nil && q.again == nil && now >= q.againAt
+	if due && q.finding() != link.Reached && q.witness.dialed() {
+		q.again = q.witness.Link.Session().AskAbout(h.Link.Session(), d.answerTime(h), now)
+	}
+}
+
+// outdated reports whether witnesses have missed a suspect so long ago that it may be back, and even have run steps under an earlier, longer permit.
+func (d *Detector) outdated(h *Holder, now clock.Time) bool {
+	q, permit, end := h.inquiry, d.Permit(h), h.Link.PermitEnd()
+	old := now-q.askedAt > 3*permit+2*handshakeTime(h.Link.Session())
+	return q.finding() == link.Unreached && (old || now >= end && end-q.againAt > permit/4)
+}
+
+// reopen has witnesses asked again.
+func (h *Holder) reopen(now clock.Time) {
+	q := h.inquiry
+	*q = inquiry{suspect: h, openedAt: q.openedAt, freshAt: now, doubtedAt: now, refutedBy: q.refutedBy}
 }
 
 // lacksWitness reports whether an inquiry waits to hear one: to ask it, or to show that the gateway is not cut off.
 func (d *Detector) lacksWitness(h *Holder, now clock.Time) bool {
 	q, heardAt := h.inquiry, d.witnesses(h).last
-	if q.finding() == link.Unanswered && heardAt <= max(q.openedAt, q.askedAt) {
+	if q.finding() == link.Unanswered && heardAt <= max(q.freshAt, q.askedAt) {
 		return true
 	}
 	return q.finding() != link.Unreached && now-heardAt > d.config.Permit*2/3
@@ -98,7 +138,7 @@ func (d *Detector) questionDue(h *Holder, now clock.Time) bool {
 	if q.finding() != link.Unanswered || now-q.askedAt < permit*time.Duration(len(q.questions))/witnessCount {
 		return false
 	}
-	return h.Link.Silence(now)+permit >= d.timeout(h) && d.witnesses(h).last > max(q.openedAt, q.askedAt)
+	return h.Link.Silence(now)+permit >= d.timeout(h) && d.witnesses(h).last > max(q.freshAt, q.askedAt)
 }
 
 // askWitnesses draws lots among those that are furthest from the suspect.
@@ -106,7 +146,7 @@ func (d *Detector) askWitnesses(h *Holder, now clock.Time) {
 	q := h.inquiry
 	var witnesses []*Holder
 	for _, m := range d.domains {
-		if m.heardAt > max(q.openedAt, q.askedAt) && d.mayWitness(m, h) && m.lastHeard.Link.Session() != nil {
+		if m.heardAt > max(q.freshAt, q.askedAt) && d.mayWitness(m, h) && m.lastHeard.Link.Session() != nil {
 			witnesses = append(witnesses, m.lastHeard)
 		}
 	}
@@ -120,7 +160,7 @@ func (d *Detector) askWitnesses(h *Holder, now clock.Time) {
 		queueing = max(queueing, w.Link.Session().Queueing())
 	}
 	if len(witnesses) > 0 {
-		q.witness = witnesses[0]
+		q.witness, q.again, q.againAt = witnesses[0], nil, now+wait*3/4
 	}
 	q.askedAt, q.strain = now, d.strainBeside(h)
 	q.refutedBy = now + max(d.Permit(h)/8, handshakeTrips*queueing)
@@ -188,12 +228,12 @@ func (d *Detector) unreached(h *Holder, now clock.Time) bool {
 // cutFor is how long a suspect has been silent while nothing showed the gateway to be cut off itself. One that
 // hears only its own machine cannot tell, unless it fails to renew its lease too. It must act in time for a real loss.
 func (d *Detector) cutFor(h *Holder, now clock.Time) time.Duration {
-	openedAt := h.inquiry.openedAt
-	cut := d.inContactFor(d.witnesses(h), openedAt, now)
-	if d.links.Lapsing(now) || d.seemsUnplugged(now) {
+	since := max(h.inquiry.openedAt, h.inquiry.doubtedAt)
+	cut := d.inContactFor(d.witnesses(h), since, now)
+	if d.links.Lapsing(now) || d.touch.selfVouched && now-d.elsewhere.last < unpluggedTime {
 		return cut
 	}
-	return max(cut, d.inContactFor(&d.anyone, max(openedAt, d.elsewhere.last), now))
+	return max(cut, d.inContactFor(&d.anyone, max(since, d.elsewhere.last), now))
 }
 
 func (d *Detector) inContactFor(c *contact, from, now clock.Time) time.Duration {
@@ -204,7 +244,12 @@ func (d *Detector) inContactFor(c *contact, from, now clock.Time) time.Duration 
 }
 
 // LikelyLost reports whether replacements should get ready for a holder that does not answer.
-func (h *Holder) LikelyLost() bool { return h.likelyLost || !h.inUse() || h.Verdict == Barred }
+func (h *Holder) LikelyLost() bool { return h.likelyLost || h.down || h.Verdict == Barred }
+
+// ReachedByOthers reports whether only the gateway misses a suspect.
+func (h *Holder) ReachedByOthers() bool {
+	return h.inquiry.finding() == link.Reached
+}
 
 // likelyLost need not wait for the witnesses' time to be up, since one that reaches a suspect says so at once.
 func (d *Detector) likelyLost(h *Holder, now clock.Time) bool {

@@ -99,6 +99,7 @@ type Owner struct {
 	questions   []wire.Question // room for Locate
 
 	stallsCheckedAt clock.Time
+	withholds       bool // see Withhold
 }
 
 // New returns an owner, which does nothing until Start.

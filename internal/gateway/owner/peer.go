@@ -68,6 +68,9 @@ func (p *Peer) Awaited() bool { return p.awaited }
 // Revoked reports whether the peer is about to lose its work.
 func (p *Peer) Revoked() bool { return p.permit.revoked }
 
+// PermitEnd is the time until which the peer may start steps.
+func (p *Peer) PermitEnd() clock.Time { return p.permit.until }
+
 // Session returns the link, for its timings. It is nil if there is none.
 func (p *Peer) Session() *link.Session { return p.link }
 

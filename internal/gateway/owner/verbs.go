@@ -78,6 +78,27 @@ func (o *Owner) Revoke(p *Peer, reason string) {
 	}
 }
 
+// Reinstate takes a Revoke back, unless the holder has lost its work or its link. Its answer brings it a new permit.
+func (o *Owner) Reinstate(p *Peer, now clock.Time) {
+	if p.permit.revoked && p.link != nil && !p.link.Ended() {
+		p.permit.revoked = false
+		o.Poll(p, now)
+	}
+}
+
+// Withhold says whether generations that can be resumed wait for their next input.
+func (o *Owner) Withhold(withhold bool) {
+	ends := o.withholds && !withhold
+	if o.withholds = withhold; !ends {
+		return
+	}
+	for _, g := range o.generations {
+		if g.Routed() {
+			o.pump(g.slots[0].current)
+		}
+	}
+}
+
 // Forget ends the link to a holder that has left the directory, and takes its work back.
 func (o *Owner) Forget(p *Peer, reason string) {
 	if p.link != nil {

@@ -22,14 +22,17 @@ type departure struct {
 }
 
 // sendsAway reports whether this gateway is cut off, and there is another.
-func (s *Gateway) sendsAway() bool {
-	return s.health.CutOff() && slices.ContainsFunc(s.view.gateways, func(name string) bool { return name != s.Name() })
+func (s *Gateway) sendsAway() bool { return s.health.CutOff() && s.hasOthers() }
+
+func (s *Gateway) hasOthers() bool {
+	return slices.ContainsFunc(s.view.gateways, func(name string) bool { return name != s.Name() })
 }
 
 // sendAway ends the stuck generations that can be resumed. Their clients could not tell that from a slow model.
 //
 // One that comes back with no new token stays, so that gateways cannot pass a client round for ever.
 func (s *Gateway) sendAway(now clock.Time) {
+	s.Withhold(s.health.Outnumbered(now) && s.hasOthers()) // a resume beyond the cut would run their next steps again
 	if !s.sendsAway() {
 		return
 	}

@@ -103,6 +103,7 @@ type Gateway struct {
 	surveyedAt       clock.Time
 	searchesDue      clock.Time
 	restUntil        clock.Time // see Ticked
+	revoking         bool       // health advised that at the latest look
 	exposed          int
 	visits           int
 }
@@ -150,7 +151,7 @@ func (s *Gateway) Name() string { return s.links.Identity().Name }
 func (s *Gateway) Tick(now clock.Time) {
 	s.tendChecks(now)
 	s.Relay.Tick(now)
-	due := now >= s.lookAt()
+	due := now >= s.lookAt() || s.revoking && now >= s.Owner.Deadline() // no holder loses its work on an old verdict
 	if due {
 		s.tendScope(now)
 		s.tendUnrouted(now)

@@ -21,6 +21,7 @@ func (s *Gateway) lookAtHolders(now clock.Time) {
 	s.observeLoad(now)
 	s.sendAway(now)
 	s.tendSearches(now)
+	s.revoking = false
 	for _, l := range s.view.listed {
 		s.follow(l, now)
 	}
@@ -47,7 +48,10 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 	}
 	if h.Revoke {
 		s.Revoke(p, "it stopped answering")
+	} else if l.revoked {
+		s.Reinstate(p, now)
 	}
+	l.revoked, s.revoking = h.Revoke, s.revoking || h.Revoke
 	if h.Verdict == health.Serving {
 		l.standing = standing{}
 		return

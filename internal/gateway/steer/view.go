@@ -41,6 +41,7 @@ type listing struct {
 	conduct      conduct
 	allowance    int // see placement.Fleet.Allowance
 	advisedAt    clock.Time
+	revoked      bool // on health's advice
 	listedAt     clock.Time
 	heldSince    clock.Time // see drainWait
 	relievedAt   clock.Time // see stalledWait
@@ -128,9 +129,9 @@ func (s *Gateway) noteGateway(p *cells.Process) {
 	at, _ := slices.BinarySearch(s.view.gateways, p.Record.Name)
 	s.view.gateways = slices.Insert(s.view.gateways, at, p.Record.Name)
 	if p.Record.Instance == s.links.Instance() {
-		s.health.Host, s.scope.self = p.Info.Host, p
+		s.health.Host, s.health.Zone, s.scope.self = p.Info.Host, p.Info.Zone, p
 	} else {
-		s.health.AddGateway(link.PeerOf(p.Record), p.Info.Host)
+		s.health.AddGateway(link.PeerOf(p.Record), p.Info.Host, p.Info.Zone)
 	}
 }
 

@@ -51,10 +51,10 @@ func stepsAgainAfterTwoCuts(t *testing.T, second time.Duration) int {
 }
 
 // Only a cut of over two permits starts a silent holder's time anew.
-func TestKnownASecondBriefCutOfAGatewayRedoesAStep(t *testing.T) {
+func TestASecondBriefCutOfAGatewayRedoesNoStep(t *testing.T) {
 	t.Parallel()
 	expectNil(t, atMost("steps that ran again after a longer cut", stepsAgainAfterTwoCuts(t, 400*time.Millisecond), 0))
-	known.Fails(t, "brief-cuts-redo-steps", atMost("steps that ran again", stepsAgainAfterTwoCuts(t, 100*time.Millisecond), 0))
+	expectNil(t, atMost("steps that ran again", stepsAgainAfterTwoCuts(t, 100*time.Millisecond), 0))
 }
 
 // stepsAgainAfterACutFromAStage cuts a gateway off from both holders of a stage. One link comes back
@@ -89,10 +89,10 @@ func stepsAgainAfterACutFromAStage(t *testing.T, lag time.Duration) int {
 }
 
 // A silent holder keeps its work only while it has no peer, so it is given up as soon as the first link is back.
-func TestKnownAResumeJustAfterACutFromAStageRedoesAStep(t *testing.T) {
+func TestAResumeJustAfterACutFromAStageRedoesNoStep(t *testing.T) {
 	t.Parallel()
 	expectNil(t, atMost("steps that ran again with both links back", stepsAgainAfterACutFromAStage(t, 0), 0))
-	known.Fails(t, "resume-after-cut-redoes-step", atMost("steps that ran again", stepsAgainAfterACutFromAStage(t, time.Second), 0))
+	expectNil(t, atMost("steps that ran again", stepsAgainAfterACutFromAStage(t, time.Second), 0))
 }
 
 // The first holder is let go because it has an heir, and that hands back before it has rebuilt anything.

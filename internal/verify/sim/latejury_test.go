@@ -50,7 +50,7 @@ func TestAGatewayThatPausesWaitsWhileTheFleetIsBehind(t *testing.T) {
 }
 
 func TestAGatewayBecomesAGuestOnceTheFleetHasCaughtUp(t *testing.T) {
-	for seed := range uint64(5) {
+	for seed := range uint64(12) {
 		s := withJuries(t, seed, 5)
 		gateway := s.crowd(9, 400)[0].stream.gateway
 		s.directory.outage()

@@ -130,6 +130,9 @@ var (
 		{"Detour", func(m *whim) { m.gateway.Detour(m.generation, m.stage, m.now) }},
 		{"Announce", func(m *whim) { m.gateway.Announce(m.someCopy(), m.now) }},
 		{"Revoke", func(m *whim) { m.gateway.Revoke(m.peer, meddled) }},
+		{"Reinstate", func(m *whim) { m.gateway.Reinstate(m.peer, m.now) }},
+		{"Fetch", func(m *whim) { m.gateway.Fetch(m.someCopy(), m.now) }},
+		{"Withhold", func(m *whim) { m.gateway.Withhold(m.chance(0.5)) }},
 		{"Forget", func(m *whim) { m.gateway.Forget(m.peer, meddled) }},
 		{"Poll", func(m *whim) { m.gateway.Poll(m.peer, m.now) }},
 		{"SendCache", func(m *whim) {

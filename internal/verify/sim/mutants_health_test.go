@@ -121,6 +121,18 @@ var healthMutants = []policyMutant{
 	{"one departure", "TestGatewaysDoNotPassAClientRoundForEver", []patch{
 		{"gateway/steer/cutoff.go", "sent && g.Fresh()", "false && sent && g.Fresh()"},
 	}},
+	{"a revocation that is taken back", "TestAStageThatAnswersWithinItsPermitKeepsItsWork", []patch{
+		{"gateway/steer/verdicts.go", "s.Reinstate(p, now)", ""},
+	}},
+	{"proof that the gateway is in touch", "TestAGatewayOnTheSmallerSideOfASplitBlamesNobody", []patch{
+		{"gateway/health/witnesses.go", "case inTouch && ", "case "},
+	}},
+	{"a fetch behind a dead link", "TestAnHeirFetchesTheResultsOfAStageThatOnlyItsGatewayMisses", []patch{
+		{"gateway/steer/reconcile.go", "s.fetchResults(p)", ""},
+	}},
+	{"a roll call", "TestAGatewayThatIsCutOffWithItsStagesStopsAndSendsItsClientsAway", []patch{
+		{"gateway/health/health.go", "d.callRoll(now)", ""},
+	}},
 	{"hearing nothing", "TestGatewayThatHearsNothingHandsItsStreamsOnQuickly", []patch{
 		{"gateway/health/reach.go", "missed := unheard", "var missed *Holder"},
 	}},

@@ -36,7 +36,7 @@ var redoMutants = []policyMutant{
 		{"gateway/steer/introductions.go", "s.introduceJurors(used, now)", ""},
 	}},
 	{"a gateway's own jury is no witness", "TestLongCutOfALoneGatewaysSharedMachineCostsNoStageItsWork", []patch{
-		{"gateway/health/unplugged.go", "2*beside > len(d.gateways)+1", "beside < 0"},
+		{"gateway/health/touch.go", "2*beside > len(d.gateways)+1", "beside < 0"},
 	}},
 	{"a lasting memory of departures", "TestManyGatewaysDoNotPassAClientRound", []patch{
 		{"gateway/steer/cutoff.go", "g.Resumes() || ", ""},

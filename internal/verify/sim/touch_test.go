@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/verify/known"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// A gateway judges stages only while it is in touch with the cluster, and only by fresh evidence.
+
+func ownMachines(s *setup) { s.ownHosts = true }
+
+func (s *script) machineOf(p *process) []*process {
+	return s.stagesWhere(func(other *process) bool { return other.info.Replica == p.info.Replica })
+}
+
+// The stall makes permits so long that the cut heals before the last one ends.
+func TestAStageThatAnswersWithinItsPermitKeepsItsWork(t *testing.T) {
+	t.Parallel()
+	for gap := time.Second; gap < 1600*time.Millisecond; gap += 50 * time.Millisecond {
+		s := newScript(t, ownMachines)
+		c := s.crowd(9, 150)[0]
+		s.after(250*time.Millisecond, forAll(s.stagesWhere(anyStage), func(p *process) func() { return s.freeze(p, betweenTurns, false) }))
+		s.runFor(gap)
+		s.after(400*time.Millisecond, s.partFrom(s.machineOf(s.at(c, 0))...))
+		s.finish()
+		s.expect(s.gateway().owner.Counts().Evictions == 0, "measured: a cut %v after the stall cost a stage its work", gap)
+	}
+}
+
+// Its witnesses are cut off with it, and miss the other machines too.
+func TestAGatewayOnTheSmallerSideOfASplitBlamesNobody(t *testing.T) {
+	t.Parallel()
+	for _, gateways := range []int{1, 3} {
+		for _, length := range []time.Duration{400 * time.Millisecond, 1200 * time.Millisecond, 2500 * time.Millisecond} {
+			s := withJuries(t, 1, gateways, replicas(7), ownMachines)
+			gateway := s.crowd(21, 200)[0].stream.gateway
+			s.after(length, s.partFrom(append(s.stagesWhere(func(p *process) bool { return p.info.Replica < 2 }), gateway)...))
+			s.runFor(length + linkSpread)
+			blamed := slices.ContainsFunc(s.record, func(e recorded) bool {
+				return e.Kind == record.GaveUp && e.by == gateway && s.pick(func(p *process) bool {
+					return p.holder != nil && p.info.Replica >= 2 && p.links.Instance() == e.Value
+				}) != nil
+			})
+			s.expect(!blamed, "measured: one of %d gateways gave up a healthy stage in a split of %v", gateways, length)
+		}
+	}
+}
+
+func TestAnHeirFetchesTheResultsOfAStageThatOnlyItsGatewayMisses(t *testing.T) {
+	t.Parallel()
+	setups := map[string]func(*setup){"exact": func(*setup) {}, "inexact": inexact, "standbys": standbys, "batch": func(*setup) {}}
+	for name, change := range setups {
+		for stage := range 3 {
+			if again := stepsAgainBehindADeadLink(t, stage, name == "batch", change); again > 0 {
+				t.Errorf("measured: %s: %d steps ran again after a cut in a step of stage %d", name, again, stage)
+			}
+		}
+	}
+}
+
+// A copy has no outputs if those outweigh the state.
+func TestKnownALargeOutputBehindADeadLinkIsComputedAgain(t *testing.T) {
+	t.Parallel()
+	expectNil(t, atMost("steps of the last stage that ran again", stepsAgainBehindADeadLink(t, 2, false, wideActivations), 0))
+	known.Fails(t, "dead-link-redoes-large-output", atMost("steps that ran again", stepsAgainBehindADeadLink(t, 0, false, wideActivations), 0))
+}
+
+// stepsAgainBehindADeadLink parts a gateway from a machine for good. A step's output arrives after the next stage's permit has ended.
+func stepsAgainBehindADeadLink(t *testing.T, stage int, batch bool, change ...func(*setup)) (again int) {
+	t.Helper()
+	s := newScript(t, append(change, ownMachines, func(s *setup) { s.stepDelay = 150 * time.Millisecond })...)
+	c := s.newClient(0, 20, 12)
+	if batch {
+		c.request.Tier = wire.Batch
+	}
+	s.awaitTokens(c, 5)
+	s.part(s.gateway(), s.machineOf(s.next(record.Stepped, stage).by))
+	s.awaitClients()
+	s.expect(c.err == nil && len(s.problems) == 0 && c.longestWait < 3*time.Second, "it waited %v, and ended with %v: %q", c.longestWait, c.err, s.problems)
+	computed := make([]int, s.stages+1) // the last is what the gateway has
+	for _, e := range s.record {
+		if e.Kind == record.Stepped || e.Kind == record.Rebuilt {
+			again += max(min(e.From+e.Count, computed[e.Stage])-max(e.From, computed[e.Stage+1]), 0)
+		} else if e.Kind != record.Accepted || e.Stage < s.stages {
+			continue
+		}
+		computed[e.Stage] = max(computed[e.Stage], e.From+e.Count)
+	}
+	return again
+}
+
+// All that the gateway runs is on its own side, so no stage that it watches falls silent.
+func TestAGatewayThatIsCutOffWithItsStagesStopsAndSendsItsClientsAway(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		s := withJuries(t, seed, 3, replicas(5), ownMachines)
+		c := s.streaming(20)
+		s.runFor(s.upTo(time.Second))
+		gateway, last := c.stream.gateway, s.at(c, 2)
+		heal := s.partFrom(append(s.machineOf(last), gateway)...)
+		s.runFor(900 * time.Millisecond)
+		steps := s.count(record.Stepped, last)
+		s.expect(s.runUntil(3*time.Second, func() bool { return c.sentAway }), "measured: seed %d: it has kept its client", seed)
+		s.expect(s.count(record.Stepped, last) == steps, "measured: seed %d: the stream went on, though a resume might have too", seed)
+		heal()
+		s.awaitClients()
+		s.expect(c.err == nil && s.stepsAgain() == 0, "measured: seed %d: it ended with %v, and %d steps ran again", seed, c.err, s.stepsAgain())
+	}
+}
+
+func TestAnIdleGatewayWithNoDirectoryRefusesWorkForAStageThatIsGone(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		s := withJuries(t, seed, 1, replicas(6), ownMachines)
+		s.directory.outage()
+		s.runFor(3*time.Second + s.upTo(time.Second))
+		for _, p := range s.stagesWhere(func(p *process) bool { return p.info.Stage == 1 }) {
+			s.freeze(p, betweenTurns, false)
+		}
+		gateway, lostAt := s.gateway(), s.now
+		s.runUntil(10*time.Second, func() bool { return errors.Is(gateway.owner.Admits(gateway.clock()), placement.ErrNoLiveStage) })
+		s.expect(s.now-lostAt < 3*time.Second, "measured: seed %d: it accepted requests for %v", seed, s.now-lostAt)
+	}
+}
+
+// The new instance's handshake with one machine is slow, as among hundreds. Its peers reach it.
+func TestAWokenGatewayPreparesNoHeirForAStageThatHasYetToAnswer(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, ownMachines)
+	c, gateway := s.streaming(100), s.gateway()
+	thaw := s.freeze(gateway, betweenTurns, false)
+	s.runFor(3 * time.Second)
+	s.after(400*time.Millisecond, s.part(gateway, s.machineOf(s.at(c, 0))))
+	thaw()
+	s.finish()
+	bindings := s.count(record.Placed, gateway)
+	s.expect(bindings == 2*s.stages, "measured: it made %d bindings, want one for each stage and instance", bindings)
+}
