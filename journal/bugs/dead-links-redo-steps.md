@@ -6,7 +6,7 @@
 
 **Cause.** `Owner.Strand` gave those outputs up, by design.
 
-**Fix.** The reader subscribes by way of the gateway, which reaches both ends, until one end is replaced. `Strand` is gone, with its flag and its cause. So is the narrower detour that carried only a resume's checksums, since the same subscription now does that.
+**Fix.** The reader subscribes by way of the gateway, which reaches both ends, until one end is replaced. `Strand` is gone, with its flag and its cause. So is the narrower detour that carried only a resume's checksums, since the same subscription now does that. A rule that moved a reader which was blamed with its source went too, once its mutant repeated no step.
 
 **Test.** `TestAStageThatReachesNoOtherDeliversByItsGateway`.
 

@@ -44,11 +44,8 @@ func (s *Gateway) cutOff(p *place) bool {
 			}
 		}
 	}
-	if up := s.neighbour(p, -1); up != nil && s.health.Dead(up, p.holder, p.now) {
-		// If both ends are blamed, the reader goes too. Its source would otherwise be given up with all its outputs.
-		if up.Verdict != health.Isolated || p.holder.Verdict == health.Isolated {
-			return true
-		}
+	if up := s.neighbour(p, -1); up != nil && up.Verdict != health.Isolated && s.health.Dead(up, p.holder, p.now) {
+		return true
 	}
 	return s.undeliverable(p)
 }

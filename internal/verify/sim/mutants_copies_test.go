@@ -120,9 +120,6 @@ var copiesMutants = []policyMutant{
 	{"one rebuild at a time among deaths", "TestNoRebuildStartsWhileAnotherMayHaveEndedItsHolder", []patch{
 		{"gateway/steer/replace.go", "ended := b.Peer().SeemsDead()", "ended := false"},
 	}},
-	{"a blamed reader leaves", "TestASourceThatIsBlamedWithItsReaderKeepsItsSteps", []patch{
-		{"gateway/steer/deadlinks.go", " || p.holder.Verdict == health.Isolated {", " {"},
-	}},
 	{"comparison of an adopted standby", "TestAResumeGoesOnFromNoStandbyOfAnotherFork", []patch{
 		{"stage/holder/reuse.go", "if sum != b.inSums.at[length] {", "if sum != b.inSums.at[length] && b.role == wire.Current {"},
 	}},

@@ -40,12 +40,6 @@ var mutants = []struct {
 	{"jurors' verdict", audit.NoOldEpoch, []patch{
 		{"jury/juror.go", "return c.juror.byKey[mark.Key]", "return 0"},
 	}},
-	{"notes in copies", "has the wrong note", []patch{
-		{"stage/holder/copying.go", "payload = b.appendNotes(payload, m.From, f.Next())", ""},
-	}},
-	{"notes of a rebuild", "has the wrong note", []patch{
-		{"stage/holder/job.go", "if step.Notes != nil {", "if step.Position >= b.resume {"},
-	}},
 	{"lease proof", audit.NoOldEpoch, []patch{
 		{"../endpoint/link/session.go", "if now < s.provenUntil {", "if true {"},
 	}},
@@ -148,7 +142,7 @@ var mutants = []struct {
 // mutantModes names the mode for a mutant that ordinary seeds seldom put to the test.
 var mutantModes = map[string]string{
 	"jurors' verdict": juriesMode.name, "checksum of an inexact model's tokens": forksMode.name,
-	"patience of a search": resumesMode.name, "route at both ends": "meddling", "notes in copies": "meddling", "notes of a rebuild": "meddling",
+	"patience of a search": resumesMode.name, "route at both ends": "meddling",
 	"preemption at rest": "meddling", // where memory is short it can preempt for ever, and that record takes too long to check
 }
 
@@ -158,7 +152,7 @@ type policyMutant struct {
 	patches    []patch
 }
 
-var policyMutants = slices.Concat(cellsMutants, juryMutants, sizesMutants, healthMutants, memoryMutants, tiersMutants, copiesMutants, placementMutants, blameMutants, redoMutants, checksMutants)
+var policyMutants = slices.Concat(notesMutants, cellsMutants, juryMutants, sizesMutants, healthMutants, memoryMutants, tiersMutants, copiesMutants, placementMutants, blameMutants, redoMutants, checksMutants)
 
 var figures = regexp.MustCompile(`measured: .*`)
 

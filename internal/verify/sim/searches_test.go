@@ -105,6 +105,8 @@ func TestTheResultsOfAStreamThatWasSentAwayOutlastAnOutageOfAllGateways(t *testi
 	s.await("its end", func() bool { return first.ended })
 	heal()
 	s.runFor(12 * time.Second)
+	reserved := s.pick(func(p *process) bool { return p.holder != nil && p.holder.ResultBytes() > 0 })
+	s.expect(reserved != nil, "measured: other work could take the results' memory")
 	c.connect()
 	s.expectNoStepAgain(c, "after 12 s")
 }
