@@ -299,6 +299,7 @@ const (
 	Unreadable               // stored positions were damaged, or too slow to read
 	Missing                  // see Bind.Seeking
 	Forked                   // it was taken over, and had followed other inputs than the generation has
+	Tainted                  // its state has passed through an engine that is convicted
 )
 
 // Dropped says that a holder has freed a binding of its own accord.

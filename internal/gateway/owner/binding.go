@@ -59,6 +59,7 @@ type Binding struct {
 	unannounced bool // it began a rebuild before its isolation, and has announced no call since
 	call        wire.InCall
 	makers      wire.Makers // see wire.Reused
+	spoilt      bool        // see spoilFrom
 	pause       pause       // see preemption.go
 	lacksRoom   bool        // likewise
 

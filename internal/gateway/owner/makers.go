@@ -23,8 +23,9 @@ func (miscomputedError) Unwrap() error { return ErrDiverged }
 
 // maker is a holder on which the history's tokens may rest, from a length on.
 type maker struct {
-	id   uint32
-	from int
+	id    uint32
+	from  int
+	stage int // or 0, if only a cursor has named it
 }
 
 // AllMakers returns the holders on which the tokens before a cursor may rest.
@@ -51,7 +52,8 @@ func (o *Owner) Vouch(where Whereabouts, seen int) error {
 	return nil
 }
 
-// Convict fails every generation that may have a token from some holders. One that only has state from them starts again.
+// Convict fails every generation that may have a token from some holders. One that only has state from them
+// computes that again.
 func (o *Owner) Convict(makers wire.Makers, now clock.Time) {
 	before := o.convicted
 	if o.convicted = before.With(wire.MaxConvictions, makers...); slices.Equal(before, o.convicted) {
@@ -62,7 +64,7 @@ func (o *Owner) Convict(makers wire.Makers, now clock.Time) {
 	}
 }
 
-// purge reports whether a generation had a convicted maker, and so has lost its route.
+// purge reports whether a generation had a convicted maker, and so must take no token from its last stage.
 func (o *Owner) purge(g *Generation, now clock.Time) bool {
 	g.tainted = false
 	convicted := func(m maker) bool { return o.anyConvicted(m.id) }
@@ -71,6 +73,16 @@ func (o *Owner) purge(g *Generation, now clock.Time) bool {
 		return false
 	case slices.ContainsFunc(g.makers, func(m maker) bool { return m.from < g.history.Len() && convicted(m) }):
 		o.end(g, ErrMiscomputed, false, now)
+		return true
+	}
+	first := len(g.slots)
+	for _, m := range g.makers {
+		if convicted(m) {
+			first = min(first, m.stage)
+		}
+	}
+	if first > 0 && g.Routed() && !g.preempted && !g.Reusing() {
+		o.spoilFrom(g, first, now)
 		return true
 	}
 	g.makers = slices.DeleteFunc(g.makers, convicted)
@@ -83,19 +95,57 @@ func (o *Owner) purge(g *Generation, now clock.Time) bool {
 	return true
 }
 
+// spoilFrom recalls a stage and the later ones, which have read its outputs. Earlier stages keep their state.
+func (o *Owner) spoilFrom(g *Generation, first int, now clock.Time) {
+	g.tainted = true
+	for stage := first; stage < len(g.slots); stage++ {
+		g.slots[stage].current.spoilt = true
+	}
+	for stage := first; stage < len(g.slots); stage++ {
+		o.HandOver(g, stage, reasons[wire.Tainted], true, now)
+	}
+	o.discardSpoilt(g, now)
+}
+
+// discardSpoilt gives such stages up with their copies, once all are fenced. It reports whether none is left.
+func (o *Owner) discardSpoilt(g *Generation, now clock.Time) bool {
+	first := slices.IndexFunc(g.slots, func(s slot) bool { return s.current.spoilt })
+	if first < 0 {
+		return true
+	}
+	if slices.ContainsFunc(g.slots[first:], func(s slot) bool { return s.current.phase < yielded }) {
+		return false
+	}
+	for _, s := range g.slots[first:] {
+		for _, b := range slices.Clone(s.copies) {
+			o.unbind(b, wire.Unbind{}, now)
+		}
+		if s.current.phase != lost {
+			o.recordLoss(s.current, record.CallFailed, now)
+			o.unbind(s.current, wire.Unbind{}, now)
+		}
+		s.current.phase, s.current.spoilt = lost, false
+	}
+	g.makers = slices.DeleteFunc(g.makers, func(m maker) bool { return m.stage >= first && m.from >= g.history.Len() && o.anyConvicted(m.id) })
+	o.config.Policy.Changed(g)
+	return true
+}
+
 // addMakers notes that the tokens from a length on may rest on some holders.
-func (o *Owner) addMakers(g *Generation, from int, ids ...uint32) (added bool) {
+func (o *Owner) addMakers(g *Generation, from int, ids ...uint32) { o.addMakersAt(g, 0, from, ids...) }
+
+func (o *Owner) addMakersAt(g *Generation, stage, from int, ids ...uint32) (added bool) {
 	if o.config.Spec.Inexact {
 		return false
 	}
 	for _, id := range ids {
 		if !slices.ContainsFunc(g.makers, func(m maker) bool { return m.id == id }) {
-			g.makers, added = append(g.makers, maker{id, from}), true
+			g.makers, added = append(g.makers, maker{id, from, stage}), true
 		}
 	}
 	g.tainted = g.tainted || o.anyConvicted(ids...)
 	for len(g.makers) > MaxMakers {
-		g.makers = slices.Replace(g.makers, 0, 2, maker{wire.Forgotten, min(g.makers[0].from, g.makers[1].from)})
+		g.makers = slices.Replace(g.makers, 0, 2, maker{id: wire.Forgotten, from: min(g.makers[0].from, g.makers[1].from)})
 	}
 	return added
 }
@@ -116,8 +166,8 @@ func (g *Generation) LatestMakers() wire.Makers {
 // noteMaker is for a binding that becomes current.
 func (o *Owner) noteMaker(b *Binding) {
 	g := b.generation
-	o.addMakers(g, g.history.Len(), b.makers...)
-	o.addMakers(g, g.history.Len(), b.peer.Maker())
+	o.addMakersAt(g, b.stage, g.history.Len(), b.makers...)
+	o.addMakersAt(g, b.stage, g.history.Len(), b.peer.Maker())
 }
 
 // takeMakers learns who made the state that a binding began with. Tokens may have overtaken that news.
@@ -127,7 +177,7 @@ func (o *Owner) takeMakers(b *Binding, makers wire.Makers) {
 	makers = slices.DeleteFunc(slices.Clone(makers), func(id uint32) bool { return id == wire.Forgotten })
 	b.makers = b.makers.With(MaxMakers, makers...)
 	o.noteReusedMakers(b.stage, makers)
-	if b.role == wire.Current && o.addMakers(g, g.known, makers...) && g.resumable {
+	if b.role == wire.Current && o.addMakersAt(g, b.stage, g.known, makers...) && g.resumable {
 		o.announceRoute(g)
 	}
 }
@@ -156,7 +206,7 @@ func (o *Owner) takeDivergence(b *Binding, m *wire.Dropped) {
 // a conviction of its holder spares the stream.
 func (b *Binding) notePassedOn(positions int) {
 	if g := b.generation; b.role == wire.Current && positions == 0 {
-		g.makers = slices.DeleteFunc(g.makers, func(m maker) bool { return m == maker{b.peer.Maker(), g.history.Len()} })
+		g.makers = slices.DeleteFunc(g.makers, func(m maker) bool { return m == maker{b.peer.Maker(), g.history.Len(), b.stage} })
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 //
 // It goes from the last stage backwards, because a stage's resume point comes from its reader.
 func (o *Owner) repair(g *Generation, now clock.Time) {
-	if g.id == 0 {
+	if g.id == 0 || g.tainted && !o.discardSpoilt(g, now) {
 		return
 	}
 	switched := false
@@ -245,6 +245,7 @@ func (o *Owner) takeSealed(b *Binding, m *wire.Sealed, now clock.Time) {
 var reasons = map[wire.Cause]string{
 	wire.Full: "it had no room", wire.Diverged: "its rebuild diverged",
 	wire.ModelFailed: "its model failed", wire.Missing: "it lacked the state to resume",
+	wire.Tainted:   "its state may have been computed wrongly",
 	wire.Forked:    "its state had diverged in an earlier stream",
 	wire.TakenOver: "its state went to a resume of the request", wire.Unreadable: "its stored state could not be read",
 }

@@ -117,7 +117,7 @@ func (h *Holder) dropTainted(now clock.Time) {
 	h.takeRemnants(func(r remnant) bool { return h.tainted(r.makers) }, func(b *binding) { h.drop(b, now) })
 	for _, b := range slices.Clone(h.bindings) {
 		if h.tainted(b.makers) {
-			h.giveUp(b, wire.Unreadable, now)
+			h.giveUp(b, wire.Tainted, now)
 		}
 	}
 	h.forgetUncacheable()
