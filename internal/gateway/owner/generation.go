@@ -68,6 +68,8 @@ type Request struct {
 	Contested bool
 	// Overflow means that another cell had no room for it. It may use only room to spare.
 	Overflow bool
+	// Retried means that an earlier try may have started, and nothing says where. See package relay.
+	Retried bool
 	// Waited is how long it has made no progress, if another gateway of its stream has been lost.
 	Waited time.Duration
 	// Earlier says where state may still be held. It may be zero.
@@ -161,6 +163,7 @@ type Generation struct {
 	preemptedAs uint64
 	left        leftState
 	born, rival time.Duration // see wire.Bind, and wire.Preempt.For
+	computed    int           // by its earlier routes; see Computed
 	noteBytes   int           // see Request
 	tier        wire.Tier
 
@@ -263,7 +266,7 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 			g.append(token)
 		}
 	}
-	if len(request.Seen) > 0 || request.Resumed || request.Earlier.Generation != 0 {
+	if len(request.Seen) > 0 || request.Resumed || request.Retried || request.Earlier.Generation != 0 {
 		g.seen, g.acceptedAt = wire.Mark{Length: len(request.Seen), Sum: g.historySum(g.history.Len())}, max(now, 1)
 	}
 	if len(request.Seen) > 0 {
@@ -365,6 +368,7 @@ func (o *Owner) unroute(g *Generation, ending record.Ending, leaves wire.Unbind,
 	}
 	o.record(ended, g, now)
 	g.earlier = g.whereabouts()
+	g.computed = g.Computed()
 	g.in.Seal(&o.coder)
 	o.byID.Delete(g.id)
 	g.id, g.held, leaves.Delivered = 0, 0, g.in.Cursor

@@ -31,6 +31,7 @@ type Stream struct {
 
 	hasCursor  bool // so its client may have resumed it elsewhere
 	progressAt clock.Time
+	computed   int
 	adrift     time.Duration // see adriftTime
 
 	back     *back
@@ -40,6 +41,7 @@ type Stream struct {
 
 	// The search for a gateway. choices has the bids until they are ranked.
 	awaited   []*back
+	looking   bool // for an earlier try, and then nil in awaited is this gateway
 	own       Bid
 	tooLarge  bool // for this cell
 	choices   []choice
@@ -104,6 +106,7 @@ func (s *Stream) hear(m message, now clock.Time) error {
 		s.client.Token(m.token, []byte(m.note), now)
 	case *progressed:
 		s.noteProgress(now - m.ago)
+		s.computed = max(s.computed, m.computed)
 	case *reused:
 		s.client.Reused(m.positions, m.found)
 	case *moved:
