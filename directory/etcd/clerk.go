@@ -101,10 +101,10 @@ func (d *Directory) tryReport(ctx context.Context, era *era, report directory.Re
 	if tried, err := d.answerDoubt(ctx, txn.One(reply, 2), report.Done, false); tried || err != nil {
 		return false, err
 	}
-	var roll jury.Roll
 	stored, closed := txn.One(reply, 0), txn.One(reply, 1) != nil
-	if stored != nil && json.Unmarshal(stored.Value, &roll) != nil {
-		return false, fmt.Errorf("%w: the key %q holds no roll", ErrFormat, stored.Key)
+	roll, err := decodeRoll(stored)
+	if err != nil {
+		return false, err
 	}
 	if !closed && len(report.Known) == 0 { // or the roll would grow with each restart of a gateway
 		return true, nil
@@ -142,7 +142,26 @@ func (d *Directory) FreeReserved(ctx context.Context) (names []string, closed bo
 // ConfirmFirstStart is an operator's word that no cluster came before this one, so its names are free.
 // It frees no name that has had a holder, and fails if a gateway has told of an earlier cluster.
 func (d *Directory) ConfirmFirstStart(ctx context.Context) error {
-	return d.open(ctx, txn.If(txn.Missing(d.keys.roll())))
+	reply, err := d.read(ctx, readTimeout, txn.Get(d.keys.roll()))
+	if err != nil {
+		return err
+	}
+	stored := txn.One(reply, 0)
+	roll, err := decodeRoll(stored)
+	if err != nil {
+		return err
+	}
+	if len(roll.Awaited) > 0 { // or else it only tells of gateways that have restarted
+		return d.open(ctx, txn.If(txn.Missing(d.keys.roll())))
+	}
+	return d.open(ctx, txn.If(txn.WrittenAt(d.keys.roll(), stored.GetModRevision())))
+}
+
+func decodeRoll(stored *mvccpb.KeyValue) (roll jury.Roll, err error) {
+	if stored != nil && json.Unmarshal(stored.Value, &roll) != nil {
+		return roll, fmt.Errorf("%w: the key %q holds no roll", ErrFormat, stored.Key)
+	}
+	return roll, nil
 }
 
 func (d *Directory) open(ctx context.Context, guard txn.Builder, more ...txn.Op) error {

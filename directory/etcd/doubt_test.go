@@ -174,3 +174,17 @@ func TestKnownASnapshotWithNoGatewayGrantsAHeldName(t *testing.T) {
 	}
 	known.Fails(t, "snapshot-with-no-gateway-grants-name", verdict)
 }
+
+func TestOnlyAnEarlierFleetRefutesAFirstStart(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	b.restart(func() { b.wipe(b.members...) })
+	for prefix, report := range map[string]directory.Report{"restarted": {Done: []uint64{1}}, "earlier": {Known: []uint64{1, 2}, Done: []uint64{1}}} {
+		d := b.open(etcd.Config{Prefix: prefix})
+		report.Incarnation = b.juror(etcd.Config{Prefix: prefix}, "a", "").Incarnation()
+		b.must(d.Report(t.Context(), report))
+		if err := d.ConfirmFirstStart(t.Context()); (err != nil) != (prefix == "earlier") {
+			t.Errorf("after the report of a gateway that is %s: %v", prefix, err)
+		}
+	}
+}

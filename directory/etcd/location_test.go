@@ -3,6 +3,7 @@ package etcd_test
 import (
 	"log/slog"
 	"testing"
+	"time"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd"
@@ -68,4 +69,24 @@ func TestAFleetFollowsOnlyMembersThatWaitForOne(t *testing.T) {
 		go mover.BringAlong(from.Location(), []directory.Record{record})
 		other.awaitName(mover, "b")
 	})
+}
+
+func TestAFleetWhoseDirectoryLivedOnDoesNotFollowInALaterOutage(t *testing.T) {
+	t.Parallel()
+	old, other := newBed(t, 1), newBed(t, 1)
+	old.juror(etcd.Config{}, "a", "")
+	from := old.open(etcd.Config{})
+	record, err := from.Lookup(t.Context(), "a")
+	old.must(err)
+	other.restart(func() { other.wipe(other.members...) })
+	mover, ended := other.juror(etcd.Config{}, "b", ""), make(chan struct{})
+	go func() {
+		defer close(ended)
+		mover.BringAlong(from.Location(), []directory.Record{record})
+	}()
+	select {
+	case <-ended:
+	case <-time.After(30 * time.Second):
+		t.Error("the gateway that was moved goes on asking its old fleet to follow")
+	}
 }

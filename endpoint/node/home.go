@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"fernhollow.example/baton/directory"
 )
@@ -22,6 +24,7 @@ var errOtherCluster = errors.New("this process has another directory")
 // home is a directory's client that knows which cluster it is of. Package etcd documents the methods.
 type home interface {
 	Location() string
+	LeaseLength() time.Duration
 	SharesCluster(location string, incarnation uint64) bool
 	MayReplace(ctx context.Context, location string) bool
 	Follow(ctx context.Context, location string) error
@@ -39,15 +42,19 @@ func homeOf(d directory.Directory) home {
 // BringAlong tells the holders of a directory at another location of this node's, for as long as that waits for
 // a fleet. The caller must know that an operator has moved this node from the one to the other.
 func (n *Node) BringAlong(from string, holders []directory.Record) {
+	began := time.Now()
 	for wait := reclaimEvery; len(holders) > 0 && n.home != nil && n.home.MayReplace(n.ctx, from); wait = min(2*wait, maxGuestWait) {
-		if holders = n.tellOfHome(holders); !n.sleep(n.ctx, wait) {
+		var renewed bool
+		holders, renewed = n.tellOfHome(holders)
+		// A lease may outlast its directory for the first rounds. After that, it shows that the directory was not replaced.
+		if renewed && time.Since(began) > n.home.LeaseLength() || !n.sleep(n.ctx, wait) {
 			return
 		}
 	}
 }
 
-// tellOfHome returns the holders that have not followed.
-func (n *Node) tellOfHome(holders []directory.Record) (left []directory.Record) {
+// tellOfHome returns the holders that have not followed, and whether one says that its own directory renews it.
+func (n *Node) tellOfHome(holders []directory.Record) (left []directory.Record, renewed bool) {
 	var mu sync.Mutex
 	for batch := range slices.Chunk(holders, maxTold) {
 		var telling sync.WaitGroup
@@ -58,13 +65,13 @@ func (n *Node) tellOfHome(holders []directory.Record) (left []directory.Record) 
 				if _, err := Ask(ctx, n.config.Transport, holder, topicNewHome, n.home.Location()); err != nil {
 					mu.Lock()
 					defer mu.Unlock()
-					left = append(left, holder)
+					left, renewed = append(left, holder), renewed || strings.HasSuffix(err.Error(), errOtherCluster.Error())
 				}
 			})
 		}
 		telling.Wait()
 	}
-	return left
+	return left, renewed
 }
 
 // followHome refuses while the node's own directory renews its lease.
