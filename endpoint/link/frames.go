@@ -10,7 +10,7 @@ import (
 
 // Protocol is the version of these frames, whatever messages they carry.
 // Nodes of different versions refuse each other.
-const Protocol = 6
+const Protocol = 5
 
 // The first byte of a frame. A connection goes:
 //
