@@ -206,6 +206,19 @@ func TestResumeFindsItsStateWithNoGatewayOfThatCell(t *testing.T) {
 	s.expect(c.reused >= 200, "it took over %d positions", c.reused)
 }
 
+// They answer, so their cell is not taken over.
+func TestResumeFindsItsStateThoughThatCellsGatewaysDeclineIt(t *testing.T) {
+	s := newCells(t)
+	c := s.streamingVia(s.gatewaysOf(1)[0], 200)
+	for _, p := range s.gatewaysOf(1) {
+		p.owner.Relay.SetDraining(true)
+	}
+	c.via = s.gatewaysOf(3)[0]
+	c.resume()
+	s.finishSmoothly()
+	s.expect(c.reused >= 200 && c.via.owner.Stats().Accepted == 1, "measured: it took over %d positions", c.reused)
+}
+
 func TestClientThatCannotResumeOutlastsItsGenerationsOwner(t *testing.T) {
 	for name, fault := range map[string]struct {
 		do      func(*script, *process)

@@ -13,7 +13,7 @@ var cellsMutants = []policyMutant{
 	{"takeover of a silent cell", "TestCellThatLosesItsGatewaysIsTakenOver", []patch{
 		{"gateway/steer/scope.go", " && !s.Relay.Lost(p.Record.Instance)", ""},
 	}},
-	{"visits to other cells", "TestResumeFindsItsStateWithNoGatewayOfThatCell", []patch{
+	{"visits to other cells", "TestResumeFindsItsStateThoughThatCellsGatewaysDeclineIt", []patch{
 		{"gateway/steer/scope.go", "return visited || c.uses(p)", "return visited && false || c.uses(p)"},
 	}},
 	{"a wide search after another deal", "TestResumeFindsMovedStateThoughGatewaysDisagreeOnCells", []patch{

@@ -53,7 +53,7 @@ var redoMutants = []policyMutant{
 	{"a question about a neighbour", "TestAnExitBehindACutLinkCostsItsNeighboursNoWork", []patch{
 		{"gateway/health/witnesses.go", " && findingOf(q.beside) != link.Reached", ""},
 	}},
-	{"introductions of guests", "TestAResumeFindsTheGuestsOfAnotherCell", []patch{
+	{"introductions of guests", "TestAResumeAsksTheGuestOfAnotherGateway", []patch{
 		{"wire/introductions.go", " || Ungranted(epoch)", ""},
 	}},
 	{"notes at the first stage", "TestAResumeOfAnInexactModelWithNotesRedoesNoStep", []patch{

@@ -98,6 +98,7 @@ func resumeFromGuests(t *testing.T, restarted, gateways int) (stepsAgain int) {
 	c.connect()
 	s.awaitClients()
 	s.expect(c.err == nil && len(s.problems) == 0, "it ended with %v: %q", c.err, s.problems)
+	s.expect(gateways > 0 || c.via.owner.Stats().RelayedToState == 1, "measured: it did not go to its last owner's cell")
 	return s.stepsAgain()
 }
 
