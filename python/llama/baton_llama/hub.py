@@ -27,6 +27,8 @@ READ = (
     "additional_chat_templates/*.jinja",
 )
 TOKENIZER_SOURCES = ("vocab.json", "merges.txt", "tokenizer.model", "tekken.json")
+# Whoever has loaded both the tokenizer and the model has asked for these.
+ALWAYS_ASKED = ("tokenizer_config.json", "tokenizer.json", "generation_config.json")
 
 
 def open_model(source: str | Path, revision: str | None) -> Folder:
@@ -88,6 +90,9 @@ def can_list(name: str, commit: str) -> bool:
         try:
             hub.model_info(name, revision=commit, timeout=TIMEOUT)
         except httpx.HTTPError as error:
+            # The cache also notes the files that a commit lacks. Any other may only be unfetched.
+            if any(hub.try_to_load_from_cache(name, file, revision=commit) is None for file in ALWAYS_ASKED):
+                raise
             print(f"Using only the cached files of {name}, since the Hub failed: {error}", file=sys.stderr)
             return False
     return True
