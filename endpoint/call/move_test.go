@@ -7,7 +7,9 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"fernhollow.example/baton/endpoint/call"
 	"fernhollow.example/baton/transport"
@@ -248,3 +250,32 @@ type fixedState struct {
 }
 
 func (s *fixedState) Snapshot() ([]byte, error) { return s.state, nil }
+
+func TestASpareThatLosesTheDirectoryInRestoreLeavesTheStateOnOffer(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	var parties map[string]*party
+	var cut atomic.Bool
+	lapsed := make(chan struct{})
+	lapse := sync.OnceFunc(func() {
+		time.Sleep(time.Second) // its lease and its links outlast the cut by a while
+		parties["spare"].unplug()
+		close(lapsed)
+	})
+	parties = c.parties(func(step string) {
+		if step == "spare restores" {
+			cut.Store(true)
+		} else if cut.Load() && strings.HasPrefix(step, "spare looks up") {
+			lapse()
+		}
+	}, "old", "spare", "last")
+	old, err := parties["old"].serve()
+	c.must(err)
+	c.expect(c.client("a"), "first", "1")
+	go old.Move(c.ctx)          //nolint:errcheck // the call below judges it
+	go parties["spare"].serve() //nolint:errcheck // it never returns
+	c.await("the cut", lapsed)
+	_, err = parties["last"].serve()
+	c.must(err)
+	c.expect(c.client("b"), "second", "2")
+}

@@ -76,7 +76,8 @@ func (s *Server) fetch(ctx context.Context, promise func() bool) error {
 	if err == nil && s.ledger == nil {
 		err = s.restore(h)
 	}
-	if err == nil && promise() && link.Send(ctx, nil) == nil {
+	// A spare that has lost the directory meanwhile would soon lose its name, and with it the only copy.
+	if err == nil && s.checkHolder(ctx, s.self.Name(), s.self.Epoch()) == nil && promise() && link.Send(ctx, nil) == nil {
 		_, _ = link.Receive(ctx) // until the giver or the notice has gone
 	}
 	return err
