@@ -88,6 +88,10 @@ test-tools: ## Test the referee and the comparisons with other systems, which ar
 test-machines: referee ## Lose whole machines for a minute, and judge the promises; needs root, ip and nft
 	bin/referee bench/workloads/machines-smoke.json
 
+.PHONY: known-cases
+known-cases: ## Show the known issues that need real processes; takes 20 minutes, and needs root, curl, jq, python3, ip and nft
+	go test ./test/cases -count=1 -timeout 1h -v -args -play
+
 .PHONY: promises
 promises: referee ## Check each documented promise while real nodes fail; needs the same. PROMISES=-help lists options
 	bin/referee scenes $(PROMISES)

@@ -1,0 +1,80 @@
+// Package cases shows open bugs on real processes. Each script takes about a minute of four to seven quiet cores, so only
+// `make known-cases` runs them. Its first comment has its terms, and CONTROL=1 leaves its trigger out.
+package cases
+
+import (
+	"errors"
+	"flag"
+	"os/exec"
+	"testing"
+
+	"fernhollow.example/baton/internal/verify/known"
+)
+
+var playing = flag.Bool("play", false, "run the scripts")
+
+// play returns the fault that a script shows, or nil.
+func play(t *testing.T, name string) error {
+	t.Helper()
+	if !*playing {
+		t.Skip("make known-cases runs this")
+	}
+	script := exec.CommandContext(t.Context(), "bash", "test/cases/testdata/"+name+".sh")
+	script.Dir = "../.."
+	out, err := script.CombinedOutput()
+	if script.ProcessState.ExitCode() == 1 {
+		return errors.New(string(out))
+	}
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return nil
+}
+
+func TestKnownInexactResumeRedoesMiddleStage(t *testing.T) {
+	known.Fails(t, "inexact-resume-redoes-middle-stage", play(t, "inexact-resume-redoes-middle-stage"))
+}
+
+func TestKnownNotesFloodHeirsLink(t *testing.T) {
+	known.Fails(t, "notes-flood-heirs-link", play(t, "notes-flood-heirs-link"))
+}
+
+func TestKnownResumeAfterPreemptionLacksLogprobs(t *testing.T) {
+	known.Fails(t, "resume-after-preemption-lacks-logprobs", play(t, "resume-after-preemption-lacks-logprobs"))
+}
+
+func TestKnownBatchLogStallsPriority(t *testing.T) {
+	known.Fails(t, "batch-log-stalls-priority", play(t, "batch-log-stalls-priority"))
+}
+
+func TestKnownBatchLogprobsLockOutPriority(t *testing.T) {
+	known.Fails(t, "batch-logprobs-lock-out-priority", play(t, "batch-logprobs-lock-out-priority"))
+}
+
+func TestKnownBurstOverbooksPrompts(t *testing.T) {
+	known.Fails(t, "burst-overbooks-prompts", play(t, "burst-overbooks-prompts"))
+}
+
+func TestKnownBurstOverfillsSharedCores(t *testing.T) {
+	known.Fails(t, "burst-overfills-shared-cores", play(t, "burst-overfills-shared-cores"))
+}
+
+func TestKnownPausedGatewayWaitsLongAtPeak(t *testing.T) {
+	known.Fails(t, "paused-gateway-waits-long-at-peak", play(t, "paused-gateway-waits-long-at-peak"))
+}
+
+func TestKnownKillAfterCachedPrefixWaits(t *testing.T) {
+	known.Fails(t, "kill-after-cached-prefix-waits", play(t, "kill-after-cached-prefix-waits"))
+}
+
+func TestKnownPreemptedStreamsThrash(t *testing.T) {
+	known.Fails(t, "preempted-streams-thrash", play(t, "preempted-streams-thrash"))
+}
+
+func TestKnownResumeDropsSavedVictim(t *testing.T) {
+	known.Fails(t, "resume-drops-saved-victim", play(t, "resume-drops-saved-victim"))
+}
+
+func TestKnownPlainConversationsChangeVersion(t *testing.T) {
+	known.Fails(t, "plain-conversations-change-version", play(t, "plain-conversations-change-version"))
+}
