@@ -2,6 +2,7 @@ package audit
 
 import (
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -9,48 +10,80 @@ import (
 
 // This file says whether a binding really failed. An owner's word is not enough, since it may be a false alarm.
 
-// failed reports whether a binding was lost in a way that lets its steps start again.
+// liveSilence is how long a gateway must wait for a holder that others reach.
+const liveSilence = 3 * time.Second
+
+// failed reports whether a binding was lost in a way that lets its steps start again, from some position on.
 // A loss that came after its replacement is not why it was replaced.
-func (c *Checker) failed(g *generation, b *binding) bool {
+func (c *Checker) failed(g *generation, b *binding, position int32) bool {
 	switch {
 	case b.lost == never, b.after != nil && b.after.wasCrowned.precedes(b.wasLost):
 		return false
-	case b.cause == record.GivenUp, b.cause == record.LogGone:
+	case b.cause == record.GivenUp, b.cause == record.LogGone, b.cause == record.CutOff:
 		return false
 	}
-	return b.cause == record.CallFailed || c.outOfReach(b.holder, g.owner, b.lost, b.cause == record.CutOff)
+	return b.cause == record.CallFailed || c.outOfReach(b.holder, g.owner, b.steppedAt(position), b.lost)
 }
 
-// lostForNothing reports whether an owner took a binding's holder for gone or cut off, though it was neither.
-func (c *Checker) lostForNothing(g *generation, b *binding) bool {
-	return (b.cause == record.Gone || b.cause == record.CutOff) && !c.outOfReach(b.holder, g.owner, b.lost, b.cause == record.CutOff)
+// lostForNothing reports whether an owner gave up the results of a holder that it could reach.
+func (c *Checker) lostForNothing(g *generation, b *binding, position int32) bool {
+	return b.cause == record.CutOff || b.cause == record.Gone && !c.outOfReach(b.holder, g.owner, b.steppedAt(position), b.lost)
+}
+
+// steppedAt is when the binding began a position's step, or 0.
+func (b *binding) steppedAt(position int32) clock.Time {
+	for _, e := range b.entries {
+		if e.kind == record.Stepped && e.from <= position && position < e.to {
+			return e.at
+		}
+	}
+	return 0
 }
 
 // exited reports whether a holder had been made to stop serving by some time on another process's clock.
 func (c *Checker) exited(holder, other *Process, at clock.Time) bool {
-	return !holder.Drained && min(holder.left, holder.end)-c.slack(holder, other) <= at
+	return !holder.Drained && holder.stopped()-c.slack(holder, other) <= at
 }
 
-// outOfReach reports whether an owner had a true cause to do without a holder at some time.
-// A dead link to another stage is one only if the holder was given up for that.
-func (c *Checker) outOfReach(holder, owner *Process, at clock.Time, deadLink bool) bool {
+func (p *Process) stopped() clock.Time { return min(p.left, p.end) }
+
+// outOfReach reports whether an owner had a true cause, at some time, to do without a step that a holder had begun.
+// Only a fault of that very holder is one, and not if it was over before the step.
+func (c *Checker) outOfReach(holder, owner *Process, begun, at clock.Time) bool {
 	if !c.options.AllFaults || holder == nil || c.exited(holder, owner, at) {
 		return true
 	}
 	return slices.ContainsFunc(c.options.Faults, func(f Fault) bool {
 		switch lasted := f.end() - f.start(); {
-		case f.start() > at+c.options.Tolerance || f.end() <= at-waitLimit, f.Beside && !deadLink:
+		case f.start() > at+c.options.Tolerance || f.end() <= at-waitLimit, f.Beside, f.everywhere(), !c.hits(&f, holder):
 			return false
-		case c.hits(&f, holder):
-			return f.Cut || lasted >= c.options.Permit
-		case c.hits(&f, owner): // whose links then come back one by one, which is no cause
-			return f.Cut && at-c.options.Tolerance-c.options.Permit < f.end()
+		case f.end() < begun-c.options.Tolerance && c.applies(HealedFaults):
+			return false
+		case f.Cut && lasted < liveSilence && holder.workedThrough(f.start(), max(f.end(), at)) && c.applies(ReachedHolders):
+			return false
+		default:
+			return f.Lingers || lasted >= c.options.Permit
 		}
-		return false
 	})
 }
 
-// span is a time in which a gateway had given a holder up.
+// noteStep keeps the times in which a process began a step in every permit's length.
+func (p *Process) noteStep(at clock.Time) {
+	if last := len(p.working) - 1; last >= 0 && at-p.working[last].until < p.checker.options.Permit {
+		p.working[last].until = at
+		return
+	}
+	for len(p.working) > 0 && at-p.working[0].until > 2*longLinger {
+		p.working = p.working[1:]
+	}
+	p.working = append(p.working, span{at, at})
+}
+
+// workedThrough reports whether a process had permits and inputs all through some time, so that somebody reached it.
+func (p *Process) workedThrough(from, until clock.Time) bool {
+	return slices.ContainsFunc(p.working, func(s span) bool { return s.from <= from && s.until > until })
+}
+
 type span struct{ from, until clock.Time }
 
 func (p *Process) noteVerdict(e *record.Event) {
@@ -66,8 +99,20 @@ func (p *Process) noteVerdict(e *record.Event) {
 func (t *trial) mayPassOver(old *relic, from, until clock.Time) bool {
 	holder := old.began.process
 	if t.options.AllFaults || !t.owner.Verdicts {
-		return t.outOfReach(holder, t.owner, from, false) || t.outOfReach(holder, t.owner, until, false)
+		return t.missed(holder, from, until)
 	}
 	overlaps := func(s span) bool { return s.from <= until && s.until >= from-waitLimit }
 	return holder.served[old.instance] <= until+t.options.Tolerance || slices.ContainsFunc(t.owner.givenUp[old.instance], overlaps)
+}
+
+func (t *trial) missed(holder *Process, from, until clock.Time) bool {
+	return t.outOfReach(holder, t.owner, 0, from) || t.outOfReach(holder, t.owner, 0, until)
+}
+
+// mayLackKeeper is mayPassOver for results whose holder has drained. The record does not say which peer took them.
+func (t *trial) mayLackKeeper(old *relic, from, until clock.Time) bool {
+	return slices.ContainsFunc(t.processes, func(p *Process) bool {
+		isPeer := p != old.began.process && !p.owns && (p.stage < 0 || p.stage == old.stage)
+		return isPeer && p.stopped() >= old.ended && (t.missed(p, old.ended, from) || t.missed(p, old.began.process.stopped(), until))
+	})
 }

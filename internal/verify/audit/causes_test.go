@@ -20,10 +20,11 @@ func TestARedoneStepNeedsARealFault(t *testing.T) {
 	}{
 		{"its holder paused for a permit", holder, 120 * time.Millisecond, false, false},
 		{"its holder paused for less", holder, 90 * time.Millisecond, false, true},
-		{"its holder was cut off", holder, 90 * time.Millisecond, true, false},
+		{"its holder was cut off for a permit", holder, 120 * time.Millisecond, true, false},
+		{"its holder was cut off for less", holder, 90 * time.Millisecond, true, true},
 		{"its owner paused", owner, time.Second, false, true},
 		{"its owner paused for long", owner, 9 * time.Second, false, true},
-		{"its owner was cut off", owner, time.Second, true, false},
+		{"its owner was cut off", owner, time.Second, true, true},
 		{"another holder paused", other, time.Second, false, true},
 	}
 	for _, test := range tests {
@@ -44,17 +45,17 @@ func TestARedoneStepNeedsARealFault(t *testing.T) {
 	}
 }
 
-func TestADeadLinkBetweenStagesExcusesNoLossForSilence(t *testing.T) {
-	for cause, broken := range map[record.Cause]bool{record.Gone: true, record.CutOff: false} {
+func TestADeadLinkBetweenStagesExcusesNoRepeat(t *testing.T) {
+	for cause, beside := range map[record.Cause]bool{record.Gone: true, record.CutOff: false} {
 		s := newScene(Options{AllFaults: true})
 		s.token(1, 0)
 		s.step(record.Stepped, 0, 1, 0, 1)
-		s.AddFault(Fault{PID: s.procs[1].pid, At: time.Unix(0, int64(s.now)), Cut: true, Beside: true})
+		s.AddFault(Fault{PID: s.procs[1].pid, At: time.Unix(0, int64(s.now)), Cut: true, Beside: beside})
 		s.loseFor(cause, 0, 1)
 		s.redo()
 		s.end(record.Completed)
-		if r := s.Finish(s.now); (r.Broken[StepOnce] > 0) != broken {
-			t.Errorf("cause %d: want broken to be %v; got\n%v", cause, broken, r)
+		if r := s.Finish(s.now); r.Broken[StepOnce] == 0 {
+			t.Errorf("cause %d: got\n%v", cause, r)
 		}
 	}
 }
@@ -294,8 +295,8 @@ func TestAStepIsAbandonedOnlyIfItsHolderLetTheResultGo(t *testing.T) {
 	}
 }
 
-func TestAGatewaysCutExcusesNothingOnceItHasHealed(t *testing.T) {
-	for healedFor, broken := range map[time.Duration]bool{0: false, time.Second: true} {
+func TestAGatewaysCutExcusesNothing(t *testing.T) {
+	for _, healedFor := range []time.Duration{0, time.Second} {
 		s := newScene(Options{AllFaults: true, Permit: 120 * time.Millisecond})
 		s.token(1, 0)
 		s.step(record.Stepped, 0, 1, 0, 1)
@@ -304,8 +305,8 @@ func TestAGatewaysCutExcusesNothingOnceItHasHealed(t *testing.T) {
 		s.resume(record.Failed, 0, 3)
 		s.recompute(3)
 		s.end(record.Completed)
-		if r := s.Finish(s.now); (r.Broken[StepOnce] > 0) != broken {
-			t.Errorf("%v after the cut, want broken to be %v; got\n%v", healedFor, broken, r)
+		if r := s.Finish(s.now); r.Broken[StepOnce] == 0 {
+			t.Errorf("%v after the cut, got\n%v", healedFor, r)
 		}
 	}
 }
@@ -342,7 +343,7 @@ func TestWithNoListOfFaultsAResumeNeedsItsGatewaysWord(t *testing.T) {
 }
 
 func TestAHangUpExcusesOnlyAResumeThatComesLate(t *testing.T) {
-	for delay, broken := range map[time.Duration]bool{4 * time.Second: true, 6 * time.Second: false} {
+	for delay, broken := range map[time.Duration]bool{4 * time.Second: true, 35 * time.Second: true, 38 * time.Second: false} {
 		s := newScene(Options{AllFaults: true})
 		s.token(1, 0)
 		s.step(record.Stepped, 0, 1, 0, 1)
@@ -406,12 +407,12 @@ func TestALossNeedsACauseWhoeverRepeatsTheStep(t *testing.T) {
 }
 
 // A stage whose drain has timed out says goodbye a moment before it exits. The client then resumes without the last token.
-func TestAResumeMayRepeatADeliveredStepOfAHolderThatHasExited(t *testing.T) {
-	for name, test := range map[string]struct{ undelivered, exitsLater, drained, broken bool }{
+func TestALaterExitExcusesNoResultThatWasGivenUp(t *testing.T) {
+	for name, test := range map[string]struct{ undelivered, exitsLater, drained bool }{
 		"it delivered the result and exited": {},
-		"it never delivered the result":      {undelivered: true, broken: true},
-		"it exits only after the resume":     {exitsLater: true, broken: true},
-		"it chose when to exit":              {drained: true, broken: true},
+		"it never delivered the result":      {undelivered: true},
+		"it exits only after the resume":     {exitsLater: true},
+		"it chose when to exit":              {drained: true},
 	} {
 		s := newScene(Options{AllFaults: true})
 		s.token(1, 0)
@@ -431,7 +432,7 @@ func TestAResumeMayRepeatADeliveredStepOfAHolderThatHasExited(t *testing.T) {
 		s.procs[1].End(exit, true)
 		s.procs[1].Drained = test.drained
 		s.end(record.Completed)
-		if r := s.Finish(s.now); (r.Broken[StepOnce] > 0) != test.broken || r.RedoneSteps != 1 {
+		if r := s.Finish(s.now); r.Broken[StepOnce] == 0 || r.RedoneSteps != 1 {
 			t.Errorf("%s: got\n%v", name, r)
 		}
 	}

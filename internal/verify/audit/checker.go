@@ -67,7 +67,12 @@ type Process struct {
 	givenUp  map[uint64][]span // by the holder's instance
 	instance uint64            // its present one
 	// served has when each of its instances last did work, which shows that it had its lease until then.
-	served map[uint64]clock.Time
+	served  map[uint64]clock.Time
+	working []span // see noteStep
+	stage   int    // -1 until it has had a binding
+	owns    bool   // it has begun a generation
+	// heard is when another process last accepted a frame from it.
+	heard clock.Time
 
 	checker *Checker
 	machine string
@@ -103,7 +108,7 @@ func (m moment) precedes(other moment) bool {
 
 // Process adds a process to the record.
 func (c *Checker) Process(machine string, pid int) *Process {
-	p := &Process{checker: c, machine: machine, pid: pid, end: never, left: never, givenUp: map[uint64][]span{}, served: map[uint64]clock.Time{}}
+	p := &Process{checker: c, machine: machine, pid: pid, stage: -1, end: never, left: never, givenUp: map[uint64][]span{}, served: map[uint64]clock.Time{}}
 	c.processes = append(c.processes, p)
 	c.report.Records++
 	return p
@@ -122,9 +127,17 @@ func (p *Process) Record(e record.Event) {
 		p.left = min(p.left, e.At)
 		return
 	case record.GaveUp, record.Regained:
+		p.owns = true
 		p.noteVerdict(&e)
 		return
-	case record.Stepped, record.Copied:
+	case record.Began:
+		p.owns = true
+	case record.Bound:
+		p.stage = e.Stage
+	case record.Stepped:
+		p.served[p.instance] = e.At
+		p.noteStep(e.At)
+	case record.Copied:
 		p.served[p.instance] = e.At
 	default:
 	}
@@ -166,7 +179,7 @@ func (c *Checker) sweep(now clock.Time) {
 			over = append(over, g)
 		}
 	}
-	maps.DeleteFunc(c.remains, func(id uint64, r *remains) bool { return now-r.last > longLinger && !resumed[id] })
+	maps.DeleteFunc(c.remains, func(id uint64, r *remains) bool { return now-r.last > r.linger() && !resumed[id] })
 	c.retire(now, over)
 	known := func(id uint64) bool { return c.generations[id] != nil || c.remains[id] != nil }
 	maps.DeleteFunc(c.completions, func(_ uint64, ids []uint64) bool { return !slices.ContainsFunc(ids, known) })
@@ -177,7 +190,7 @@ func (c *Checker) retire(now clock.Time, over []*generation) {
 	for _, g := range over {
 		delete(c.generations, g.id)
 		(&trial{Checker: c, generation: g, now: now}).run()
-		if g.owner != nil && (g.ended == never || g.ending != record.Completed || len(c.completions[g.completion]) > 1) {
+		if g.owner != nil && (g.ended == never || g.ending != record.Completed || g.leftResults || len(c.completions[g.completion]) > 1) {
 			c.remains[g.id] = c.remainsOf(g)
 		}
 	}

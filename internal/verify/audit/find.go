@@ -8,10 +8,14 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // This file keeps a verdict from resting on nothing: on a folder that was not read, or a fault that hit no record.
+
+// unsyncedTime is more than Linux keeps written data from its disk, so a power cut loses no more of a record.
+const unsyncedTime = time.Minute
 
 // ErrIdle is for a record that is whole and has nothing to judge.
 var ErrIdle = errors.New("the record has no generation, so nothing was checked: is a gateway's folder missing?")
@@ -65,6 +69,32 @@ func (t *trial) noteOrphan() {
 	}
 }
 
+// noteHeard has each frame show that its sender ran, whatever its own record says.
+func (t *trial) noteHeard() {
+	latest := make([]clock.Time, len(t.origins))
+	for _, b := range t.bindings {
+		for _, e := range b.entries {
+			if e.kind == record.Accepted {
+				latest[e.origin] = max(latest[e.origin], e.at)
+			}
+		}
+	}
+	for i, o := range t.origins {
+		if p := t.holderOf(o.name, o.epoch); p != nil {
+			p.heard = max(p.heard, latest[i])
+		}
+	}
+}
+
+// endsUnexplained reports whether a process worked on after its record's end, and no kill may have cost it that tail.
+// A frame can be accepted for as long as a lease after it was sent.
+func (c *Checker) endsUnexplained(p *Process) bool {
+	killed := func(f Fault) bool {
+		return f.end() == never && !f.Cut && c.hits(&f, p) && f.start()-p.end < unsyncedTime
+	}
+	return c.options.AllFaults && !p.whole && p.heard-waitLimit-c.options.Tolerance > p.end && !slices.ContainsFunc(c.options.Faults, killed)
+}
+
 // missingOwner returns the name of a gateway that has generations and no record, or "".
 func (c *Checker) missingOwner() string {
 	named := map[*Process]bool{}
@@ -94,6 +124,10 @@ func (c *Checker) unchecked(first, last clock.Time) error {
 	}
 	if name := c.missingOwner(); name != "" {
 		return fmt.Errorf("stages ran generations of %s that no record has, so those were not checked: is a record missing?", name)
+	}
+	if i := slices.IndexFunc(c.processes, c.endsUnexplained); i >= 0 {
+		p := c.processes[i]
+		return fmt.Errorf("process %d worked for %v after its record ends, so that was not checked: was its disk full?", p.pid, (p.heard - p.end).Round(time.Second))
 	}
 	for i := range c.options.Faults {
 		switch f := &c.options.Faults[i]; {

@@ -148,26 +148,50 @@ func (t *trial) checkWait(f *Fault, b *binding, start clock.Time) {
 		t.judgeWait(start, min(at, t.horizon(), t.firstToken()))
 		return
 	}
-	var goesOn []clock.Time
-	for _, e := range t.tokens {
-		if e.at > start {
-			goesOn = append(goesOn, e.at)
-		}
-	}
-	last, worst := start, [2]clock.Time{start, start}
-	for _, at := range append(goesOn, t.horizon()) {
-		if last <= start+waitLimit && at-last > worst[1]-worst[0] {
-			worst = [2]clock.Time{last, at}
-		}
-		last = at
-	}
-	t.judgeWait(worst[0], worst[1])
-	recovered := len(goesOn) > 0 && goesOn[len(goesOn)-1] > min(b.replaced(), start+waitLimit)
+	t.judgeWait(t.longestGap(start))
+	recovered := len(t.tokens) > 0 && t.tokens[len(t.tokens)-1].at > max(start, min(b.replaced(), start+waitLimit))
 	if t.firstToken() > start && b.after != nil {
 		recovered = false // its heir never caught up, so any token was already under way
 	}
 	if t.ending == record.Failed && !recovered && !t.excused(start, t.ended) {
 		t.fail(NextToken, "it failed after the loss of %v, though a healthy peer was left", b)
+	}
+}
+
+// longestGap is the longest wait for a token that began within 5 s of start.
+func (t *trial) longestGap(start clock.Time) (from, to clock.Time) {
+	from, to = start, start
+	last := start
+	reach := func(at clock.Time) {
+		if last <= start+waitLimit && at-last > to-from {
+			from, to = last, at
+		}
+		last = max(last, at)
+	}
+	for _, e := range t.tokens {
+		reach(e.at)
+	}
+	reach(t.horizon())
+	return from, to
+}
+
+// checkResumedWait: if a stream is cut within 5 s of a covered fault in its route, a resume within 5 s of that goes on as soon.
+// The time that its client takes to resume does not count.
+func (t *trial) checkResumedWait() {
+	if t.batch || t.earlier == 0 || t.requeued {
+		return
+	}
+	for _, r := range t.earlierSelves() {
+		struck := func(f Fault) bool {
+			inRoute := func(old relic) bool {
+				return old.crowned <= f.start() && old.replaced > f.start() && t.hits(&f, old.began.process)
+			}
+			return f.Covered && f.start() <= t.began && f.start() > min(r.ended, t.began)-waitLimit && slices.ContainsFunc(r.bindings, inRoute)
+		}
+		if r.streamed && t.began-waitLimit <= r.ended && slices.ContainsFunc(t.options.Faults, struck) {
+			t.judgeWait(t.longestGap(t.began))
+			return
+		}
 	}
 }
 

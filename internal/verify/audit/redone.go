@@ -37,7 +37,7 @@ func (t *trial) checkRedone(b *binding) {
 		if old.before != nil && old.cause == record.GivenUp {
 			reach = old.reach(record.Stepped, never) - old.fruitless // a standby inherits only copies, and may lack the memory to keep them
 		}
-		if reach > e.from && !t.failed(t.generation, old) {
+		if reach > e.from && !t.failed(t.generation, old, e.from) {
 			t.fail(StepOnce, "%v stepped position %d again, though %v had stepped it and did not fail", b, e.from, old)
 		}
 	}

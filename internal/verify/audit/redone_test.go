@@ -51,7 +51,7 @@ func TestAStepIsRedoneOnlyForACause(t *testing.T) {
 		broken bool
 	}{
 		{"its holder is gone", func(s *scene) { s.loseFor(record.Gone, 0, 1); s.redo() }, 1, false},
-		{"its holder is cut off", func(s *scene) { s.loseFor(record.CutOff, 0, 1); s.redo() }, 1, false},
+		{"its holder reaches no neighbour", func(s *scene) { s.loseFor(record.CutOff, 0, 1); s.redo() }, 1, true},
 		{"its call fails", func(s *scene) { s.loseFor(record.CallFailed, 0, 1); s.redo() }, 1, false},
 		{"its holder gives it up", func(s *scene) { s.loseFor(record.GivenUp, 0, 1); s.redo() }, 1, true},
 		{"its log is gone, and nobody needs it", func(s *scene) { s.loseFor(record.LogGone, 0, 1); s.redo() }, 1, true},

@@ -15,9 +15,26 @@ type Options struct {
 	Faults []Fault
 	// AllFaults means that there were no others. A step may then start again only if one of them explains it.
 	AllFaults bool
-	// Permit is the shortest pause of a holder that may cost it its work.
+	// Permit is the shortest pause or cut of a holder that may cost it its work.
 	Permit time.Duration
+	// Waived are rules that a simulation is spared. No record of real processes is spared any.
+	Waived Rules
 }
+
+// Rules is a set of the checker's rules.
+type Rules uint8
+
+// The rules that can be waived.
+const (
+	// HealedFaults: a fault excuses no step that began after it was over.
+	HealedFaults Rules = 1 << iota
+	// ReachedHolders: a cut of under 3 s excuses nothing if the holder worked for others all through it.
+	ReachedHolders
+	// FreshStarts: a request that is sent again with no cursor repeats no step either.
+	FreshStarts
+)
+
+func (c *Checker) applies(rule Rules) bool { return c.options.Waived&rule == 0 }
 
 // Fault is one injected fault. Drains, moves and joins are not faults.
 type Fault struct {
@@ -30,8 +47,10 @@ type Fault struct {
 	Until time.Time `json:"until,omitzero"`
 	// Cut says that the fault was in the network, so the process itself went on running.
 	Cut bool `json:"cut,omitempty"`
-	// Beside narrows a cut to links between stages, so it is no cause for a gateway to find the process silent.
+	// Beside narrows a cut to links between stages, so it excuses waits, and no step that runs again.
 	Beside bool `json:"-"`
+	// Lingers says that a cut breaks or stalls connections, so that it can outlast a permit however short it is.
+	Lingers bool `json:"-"`
 	// Fenced narrows a cut to the lapse of a lease. That follows from other faults, and so excuses no wait.
 	Fenced bool `json:"-"`
 	// Covered says that the 5 s promise applies: a stage was lost, and a healthy peer was left.

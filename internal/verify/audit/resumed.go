@@ -14,23 +14,36 @@ import (
 // ownerAbsence is the least time for which a holder waits for a silent owner before it frees anything.
 const ownerAbsence = 5 * time.Second
 
-// resultsTime is the least time for which a holder keeps the results of an ended generation, if it is told to.
-const resultsTime = 5 * time.Second
+// resultsTime is how long a holder must keep results for a resume. The checker has its own copy of
+// the promised figure, so that it would notice a change of the product's.
+const resultsTime = 37 * time.Second
 
 // remains is what the trial of a resume needs of an earlier generation.
 type remains struct {
 	id          uint64
 	began, last clock.Time
+	ended       clock.Time // or else its owner's record did
+	streamed    bool       // its client had a token of it
 	brought     int
 	accepted    int32 // by the owner
 	// hungUp means that its client left it, though perhaps only as it completed.
 	hungUp bool
-	// keptUntil is how long its holders had to keep its results, or 0.
-	keptUntil clock.Time
+	// leftResults means that its holders had to keep them: it could be resumed, or its owner never said.
+	leftResults bool
+	// settled means that it completed, and was its completion's only generation.
+	settled bool
 	// requeuedFrom is the generation whose preemption it follows, or 0.
 	requeuedFrom uint64
 	batch        bool
 	bindings     []relic
+}
+
+// linger is how long the remains are kept.
+func (r *remains) linger() time.Duration {
+	if r.settled {
+		return resultsTime
+	}
+	return longLinger
 }
 
 // relic is what remains of a binding.
@@ -41,9 +54,13 @@ type relic struct {
 	// A resume had to take it over from began until freed. One that came as a spare begins only with its first step.
 	began, freed moment
 	dropped      clock.Time
-	stepped      int32
-	failed       bool
-	heir         uint64
+	// ended is the earliest time from which its holder may have counted resultsTime.
+	ended clock.Time
+	// It was its stage's current binding from crowned until replaced.
+	crowned, replaced clock.Time
+	stepped           int32
+	failed            bool
+	heir              uint64
 	// spoiled is its holder's word for a failure, which an owner that has gone or ended the generation cannot record.
 	spoiled bool
 	// forsaken is the end of its results, if its holder ended it only for want of news from its owner.
@@ -74,16 +91,20 @@ func (g *generation) forsaken(b *binding) int32 {
 
 func (c *Checker) remainsOf(g *generation) *remains {
 	r := &remains{id: g.id, began: g.began, last: g.last, brought: g.brought, hungUp: g.ended != never && (g.ending == record.Cancelled || g.ending == record.Completed)}
-	r.batch = g.batch
-	if g.leftResults {
-		r.keptUntil = g.ended + clock.Shorten(resultsTime)
+	r.batch, r.leftResults = g.batch, g.leftResults || g.ended == never
+	r.settled = g.ended != never && g.ending == record.Completed && len(c.completions[g.completion]) < 2
+	r.ended, r.streamed = g.ended, len(g.tokens) > 0
+	if g.owner != nil {
+		r.ended = min(r.ended, g.owner.end)
 	}
 	if g.requeued {
 		r.requeuedFrom = g.earlier
 	}
+	if i := slices.IndexFunc(g.bindings, (*binding).isOwner); i >= 0 {
+		r.accepted = g.bindings[i].reach(record.Accepted, never)
+	}
 	for _, b := range g.bindings {
 		if b.isOwner() {
-			r.accepted = b.reach(record.Accepted, never)
 			continue
 		}
 		began := b.hadSteps
@@ -94,16 +115,26 @@ func (c *Checker) remainsOf(g *generation) *remains {
 		if b.after != nil {
 			unread = int32(b.after.resume)
 		}
+		undelivered := max(unread, r.accepted)
 		r.bindings = append(r.bindings, relic{
-			lostForNothing: c.lostForNothing(g, b), unread: unread,
+			lostForNothing: c.lostForNothing(g, b, undelivered), unread: unread,
+			ended: min(r.ended, b.dropped, b.replaced(), b.lastWork()), crowned: b.current, replaced: b.replaced(),
 			stage: b.stage, number: b.number, instance: b.instance, reigned: b.current != never && b.after == nil && b.lost == never,
-			began: began, freed: b.wasFreed, stepped: b.stepped(), failed: c.failed(g, b), heir: b.heir, spoiled: b.spoiled,
+			began: began, freed: b.wasFreed, stepped: b.stepped(), failed: c.failed(g, b, undelivered), heir: b.heir, spoiled: b.spoiled,
 			dropped: b.dropped, forsaken: g.forsaken(b), resume: int32(b.resume), produced: b.reach(record.Produced, never), handedOver: b.after != nil && b.lost == never,
 			evicted: g.batch && b.cause == record.GivenUp && b.reignsLast(),
 			had:     max(b.reach(record.Produced, never), b.reach(record.Copied, never), b.reach(record.Reused, never)),
 		})
 	}
 	return r
+}
+
+// lastWork is the time of the binding's last event. An owner that fell silent did so no earlier, but for a permit.
+func (b *binding) lastWork() clock.Time {
+	if len(b.entries) == 0 {
+		return never
+	}
+	return b.entries[len(b.entries)-1].at
 }
 
 func (b *binding) reignsLast() bool { return b.current != never && b.after == nil }
@@ -182,11 +213,11 @@ func (t *trial) legacyOf(r *remains, b *binding) (l legacy) {
 		}
 		if !old.failed && old.heir == 0 && old.freed.came() {
 			l.letGo = max(l.letGo, old.stepped)
-			if t.freedEarly(r, &old, b) {
-				l.owed = max(l.owed, min(old.stepped, old.produced))
-			}
 		}
-		if old.forsaken > 0 && !t.outOfReach(old.began.process, t.owner, old.freed.at, false) && !t.outOfReach(old.began.process, t.owner, b.wasBound.at, false) {
+		if !old.failed && old.heir == 0 && t.freedEarly(r, &old, b) {
+			l.owed = max(l.owed, min(old.stepped, old.produced))
+		}
+		if old.forsaken > 0 && !t.missed(old.began.process, old.freed.at, b.wasBound.at) {
 			l.forsaken = max(l.forsaken, old.forsaken)
 		}
 		switch gone := old.freed.precedes(b.wasBound) && old.heir != b.number; {
@@ -204,16 +235,21 @@ func (t *trial) legacyOf(r *remains, b *binding) (l legacy) {
 
 // freedEarly reports whether a resume's binding came in time for an earlier one that had been freed.
 func (t *trial) freedEarly(r *remains, old *relic, b *binding) bool {
-	if !old.reigned || !old.began.came() || !old.freed.precedes(b.wasBound) {
+	if !r.leftResults || !old.began.came() {
 		return false
 	}
-	return t.searched(b)+t.options.Tolerance < r.keptUntil && !t.mayPassOver(old, old.freed.at, t.searched(b))
+	searched, holder := t.searched(b), old.began.process
+	inTime := searched+t.options.Tolerance-clock.Shorten(resultsTime) < old.ended
+	if holder.Drained && holder.stopped() <= searched {
+		return inTime && !t.missed(holder, old.ended, holder.stopped()) && !t.mayLackKeeper(old, b.wasBound.at, searched)
+	}
+	return inTime && old.freed.precedes(b.wasBound) && !t.mayPassOver(old, old.freed.at, searched)
 }
 
-// checkResume: a generation that goes on from another repeats no step of its completion that its client has
+// checkResume: a generation that follows another, with a cursor or without, repeats no step of its completion that its client has
 // had no token of, if the result was still there to take over, or if the owner itself had dropped it.
 func (t *trial) checkResume() {
-	if t.earlier == 0 {
+	if t.earlier == 0 && (len(t.completions[t.completion]) < 2 || !t.applies(FreshStarts)) {
 		return
 	}
 	selves := t.earlierSelves()
@@ -262,11 +298,7 @@ func (t *trial) checkLosses(b *binding, earlier *remains, from, end int32) {
 		if old.stage != b.stage || !old.lostForNothing {
 			continue
 		}
-		again := max(from, old.unread)
-		if holder := old.began.process; holder != nil && t.exited(holder, b.holder, t.searched(b)) {
-			again = max(again, earlier.accepted) // what it had delivered was lost by that exit, not by its owner's verdict
-		}
-		if again < min(old.stepped, end) {
+		if again := max(from, old.unread); again < min(old.stepped, end) {
 			t.fail(StepOnce, "%v stepped position %d again, whose result generation %x had lost with no fault", b, again, earlier.id)
 		}
 	}
@@ -285,7 +317,10 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 	// An heir answers for the results on its own holder, and for those that the stage's first binding passed over.
 	seeker, afterLoss := b, false
 	for old := b.before; old != nil; old = old.before {
-		seeker, afterLoss = old, afterLoss || t.failed(t.generation, old)
+		if old.wasBound.came() { // a holder that declines the resume excuses nothing
+			seeker = old
+		}
+		afterLoss = afterLoss || t.failed(t.generation, old, int32(old.after.resume))
 		from = pastRebuild(max(from, old.stepped()), old, selves) // checkRedone has the steps below
 	}
 	from, end := pastRebuild(from, b, selves), b.reach(record.Stepped, never)
@@ -303,7 +338,7 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 		switch {
 		case t.legacyOf(earlier, b).kept > from:
 			t.fail(StepOnce, "%v stepped position %d again, though its holder had the result from before the resume", b, from)
-		case afterLoss || !seeker.wasBound.came(): // it may have had nowhere else to go
+		case afterLoss: // it may have had nowhere else to go
 		case left.kept > from:
 			t.fail(StepOnce, "%v stepped position %d again, though its holder had the result from before the resume", b, from)
 		case t.requeued && earlier.id == t.earlier && left.sound > from:

@@ -25,6 +25,7 @@ func (t *trial) run() {
 		}
 	}
 	t.checkEpochs()
+	t.noteHeard()
 	// Without the beginning, these are stragglers, or the owner's record is lost.
 	if t.owner == nil {
 		t.noteOrphan()
@@ -40,6 +41,7 @@ func (t *trial) run() {
 	t.checkHistory()
 	t.checkEnding()
 	t.checkWaits()
+	t.checkResumedWait()
 	t.count()
 	t.countWastedHops()
 }

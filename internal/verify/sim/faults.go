@@ -39,7 +39,7 @@ func (w *world) report(p *process, since clock.Time, covered bool) {
 func (w *world) reportCut(since clock.Time, hit func(stage *process) bool) {
 	for _, p := range w.processes {
 		if w.allFaults && p.holder != nil && hit(p) {
-			w.checker.AddFault(audit.Fault{PID: p.pid, At: time.Unix(0, int64(since)), Until: time.Unix(0, int64(w.now)), Cut: true})
+			w.checker.AddFault(audit.Fault{PID: p.pid, At: time.Unix(0, int64(since)), Until: time.Unix(0, int64(w.now)), Cut: true, Lingers: true})
 		}
 	}
 }
@@ -53,7 +53,7 @@ func (w *world) reportPartition(c *cut) {
 		}
 		if since := w.partedSince(c, p); c.resets || w.now-since >= w.permit {
 			beside := !slices.ContainsFunc(w.processes, func(q *process) bool { return q.owner != nil && parted(q) })
-			w.checker.AddFault(audit.Fault{PID: p.pid, At: time.Unix(0, int64(since)), Until: time.Unix(0, int64(w.now)), Cut: true, Beside: beside})
+			w.checker.AddFault(audit.Fault{PID: p.pid, At: time.Unix(0, int64(since)), Until: time.Unix(0, int64(w.now)), Cut: true, Lingers: c.resets, Beside: beside})
 		}
 	}
 }

@@ -49,7 +49,7 @@ func (w *world) reportLapses() {
 	for _, p := range w.processes {
 		for _, lapse := range p.unleased[1:] {
 			if p.holder != nil && lapse.from < w.now {
-				w.checker.AddFault(audit.Fault{PID: p.pid, At: time.Unix(0, int64(lapse.from)), Until: time.Unix(0, int64(min(lapse.until, w.now))), Cut: true, Fenced: true})
+				w.checker.AddFault(audit.Fault{PID: p.pid, At: time.Unix(0, int64(lapse.from)), Until: time.Unix(0, int64(min(lapse.until, w.now))), Cut: true, Lingers: true, Fenced: true})
 			}
 		}
 	}

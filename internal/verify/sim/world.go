@@ -72,7 +72,9 @@ type setup struct {
 	maxPositions, maxGenerations int
 	eventLimit                   int
 	allFaults                    bool // the checker is told of every fault, and excuses a redone step by nothing else
-	unchecked                    bool // the checker gets no record
+	// waived are the rules of the checker that this run is spared.
+	waived    audit.Rules
+	unchecked bool // the checker gets no record
 }
 
 // world is a cluster and its one true time.
@@ -133,7 +135,7 @@ func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
 	s.lease = cmp.Or(s.lease, directory.DefaultLease)
 	s.eventLimit = cmp.Or(s.eventLimit, maxEvents*max(s.replicas/3, 1))
 	w := &world{
-		setup: s, random: random, trace: trace, byAddress: map[string]*process{}, checker: audit.NewChecker(audit.Options{AllFaults: s.allFaults, Permit: s.permit}),
+		setup: s, random: random, trace: trace, byAddress: map[string]*process{}, checker: audit.NewChecker(audit.Options{AllFaults: s.allFaults, Permit: s.permit, Waived: s.waived | unmodelledRules}),
 		spec: model.Spec{
 			Name: "m", Stages: s.stages, MaxPositions: cmp.Or(s.maxPositions, 1<<12), Vocabulary: vocabulary,
 			ActivationBytes: max(s.activationBytes, wordBytes) + s.padding, StateBytes: max(s.stateBytes, wordBytes) + s.padding,
