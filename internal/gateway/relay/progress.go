@@ -22,11 +22,14 @@ func (r *Relay) tellProgress(now clock.Time) {
 		for _, number := range slices.Sorted(maps.Keys(f.guests)) {
 			if g := f.guests[number]; g.generation.ProgressAt() > g.toldAt {
 				g.toldAt = g.generation.ProgressAt()
-				g.send(&progressed{now - g.toldAt})
+				g.send(&progressed{now - g.toldAt, g.generation.Computed()})
 			}
 		}
 	}
 }
+
+// Computed is [owner.Generation.Computed], as of the last report of progress.
+func (s *Stream) Computed() int { return s.computed }
 
 func (s *Stream) noteProgress(at clock.Time) { s.progressAt, s.tried = max(s.progressAt, at), nil }
 
@@ -38,13 +41,16 @@ func (r *Relay) endStuck(now clock.Time) {
 			s.adrift = s.back.quiet
 			continue
 		}
-		s.adrift += round
+		s.pollAwaited(now)
+		if s.adrift += round; s.adrift > adriftTime {
+			s.presumeStarted()
+		}
 		switch patience, stall := owner.Patience(s.request.Tier); {
 		case s.accepted && now-s.progressAt > patience:
 			s.Cancel(stall)
 		case s.adrift <= adriftTime:
 		case !s.accepted:
-			s.Cancel(fmt.Errorf("%w: this gateway cannot reach the request's cell", placement.ErrNoLiveStage))
+			s.Cancel(fmt.Errorf("%w: this gateway cannot reach those that may have the request's state", placement.ErrNoLiveStage))
 		case s.request.Resumable:
 			s.Cancel(owner.ErrCutOff)
 		}
