@@ -12,4 +12,4 @@
 
 **Cost.** A stage that was given up keeps the old state for 5 s more, unless it needs the memory. Each takeover looks through its holder's bindings once.
 
-**Options.** The gateway could end its streams before its goodbye. That would mend only this way for a session to end, so it was not built. Keeping only the results after a new term was built first. The checker then caught an heir at the same holder that repeated a step beside them.
+**Options.** The gateway could end its streams before its goodbye. That would mend only this way for a session to end, so it was not built. Keeping only the results after a new term was built first. The checker then caught an heir at the same holder that repeated a step beside them. Seeds 2759 and 18228 then showed a resume that ignored half a prompt at such a holder, because that had no token to give.

@@ -37,7 +37,7 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 		endedAt = b.owner.absentAt - ownerSilence
 	}
 	h.retire(b, now)
-	b.cut, b.replaced = b.cut || m.Linger && !m.Replaced, m.Replaced
+	b.cut, b.replaced = b.cut || m.Linger && !m.Replaced && b.hasCursor, m.Replaced
 	if m.Replaced && b.role == wire.Copying { // it ran the steps before it became a copy
 		b.role = wire.Current
 	}

@@ -100,7 +100,8 @@ func (h *Holder) dropAll(o *owner, now clock.Time) {
 		}
 		switch runs := b.role == wire.Current && b.refills == nil; {
 		case runs && !o.absent && !o.link.Ended(): // its heir may be here too: see heirs.go
-			h.unbind(b, &wire.Unbind{Linger: true, Replaced: !b.replaying(), Delivered: b.surelyDelivered()}, now)
+			spent := !b.replaying() && b.computed() >= b.prompt // or else a resume can use all that it has
+			h.unbind(b, &wire.Unbind{Linger: true, Replaced: spent, Delivered: b.surelyDelivered()}, now)
 		case runs && b.hasCursor:
 			h.endLeftStream(b, now)
 		default:
