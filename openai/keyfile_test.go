@@ -15,6 +15,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 func TestHeadingsAndRulesAreNotKeys(t *testing.T) {
@@ -49,6 +51,8 @@ func TestPlaceholdersAndTitlesAreNoKeysAndNoFaults(t *testing.T) {
 		strings.Repeat("X", 26), strings.Repeat("A", 43) + "=", "sk-ant-api03-" + strings.Repeat("X", 48), "REPLACE_WITH_YOUR_OWN_API_KEY_2027",
 		"INFRASTRUCTUREENGINEERINGTEAMKEYS", "Production-Keys-For-Customers-2027", "<your key here>", "${API_KEY}",
 		"Production keys", "Production:", "[team-b]", "=== Użytkownicy (EU) ===", "key,name,weight",
+		"Put-Your-Own-Secret-API-Key-Here", "Api_Keys_For_The_Customer_Support_Team_2027", "Do-Not-Edit-The-Keys-Below-This-Line",
+		"ProductionCustomerApiKeys=", "Production/Customers/Europe=====", "ReplaceThisWithYourOwnApiKeyHere", "production/customers/europe=====",
 	} {
 		keys, err := keyText{text: line + "\nreal name=a"}.load()
 		if len(keys) != 1 || err != nil {
@@ -79,6 +83,13 @@ func TestNoOtherLineKeepsARemovedKeyAlive(t *testing.T) {
 		if strings.Join(working, " ") != want {
 			t.Errorf("after %q, the keys are %v", text, working)
 		}
+	}
+}
+
+func TestASlipInAKeysSettingsDoesNotRevokeIt(t *testing.T) {
+	const key = "5f1c09e2d7b83a46"
+	for _, rest := range []string{" name = alice", " weight = 2 name=alice", " weight:2 name=alice", " priority name=alice", ", name=alice"} {
+		wantSame(t, keyText{text: key + rest}.parse().misspelt, []string{key})
 	}
 }
 
@@ -150,4 +161,12 @@ func TestKeysFollowTheirFile(t *testing.T) {
 		write("three name=test")
 		wantAfter(2, "three")
 	})
+}
+
+func TestKnownAHeadingOf26CapitalsIsAKey(t *testing.T) {
+	var verdict error
+	if heading := "PASTEYOURPRODUCTIONKEYHERE"; hasKeyForm(heading) {
+		verdict = fmt.Errorf("%s is a key", heading)
+	}
+	known.Fails(t, "capitals-pass-for-key", verdict)
 }

@@ -93,8 +93,8 @@ func (f keyText) parse() (list keyList) {
 			continue
 		}
 		list.faults = append(list.faults, fmt.Errorf("API keys: line %d of %s %w", i+1, f.path, err))
-		if len(words) > 1 && strings.Contains(words[1], "=") {
-			list.misspelt = append(list.misspelt, key.Secret)
+		if strings.Contains(strings.Join(words[1:], ""), "=") {
+			list.misspelt = append(list.misspelt, strings.TrimRight(key.Secret, ",;:"))
 		}
 	}
 	return list
