@@ -38,7 +38,7 @@ func TestAnEngineMayRearrangeItsBatch(t *testing.T) {
 	streams := map[*baton.Stream]baton.Request{}
 	for i := range 20 {
 		request := baton.Request{Prompt: prompt(i, 1+3*i), MaxTokens: 10}
-		stream, err := gateway.Generate(t.Context(), request)
+		stream, err := generateWhenAdmitted(t, gateway, request)
 		must(t, err)
 		streams[stream] = request
 	}

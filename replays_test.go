@@ -35,7 +35,7 @@ func countUp(t *testing.T, gateway *baton.Gateway, requests, length int) (right,
 	var running sync.WaitGroup
 	for range requests {
 		running.Go(func() {
-			stream, err := gateway.Generate(t.Context(), baton.Request{Prompt: []baton.Token{100, 100, 100}, MaxTokens: length})
+			stream, err := generateWhenAdmitted(t, gateway, baton.Request{Prompt: []baton.Token{100, 100, 100}, MaxTokens: length})
 			if err != nil {
 				t.Error(err)
 				return
@@ -172,4 +172,14 @@ func TestARequestThatFailsBringsNoInputThatHasNotWorked(t *testing.T) {
 		}
 	}
 	eventually(t, 10*time.Second, "the stage is ready", func() bool { return last.Ready() == nil })
+}
+
+// generateWhenAdmitted is for tests that are not about admission. A starved machine is rightly taken for a full one.
+func generateWhenAdmitted(t *testing.T, gateway *baton.Gateway, request baton.Request) (*baton.Stream, error) {
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(100 * time.Millisecond) {
+		stream, err := gateway.Generate(t.Context(), request)
+		if !errors.Is(err, baton.ErrOverloaded) || time.Now().After(deadline) {
+			return stream, err
+		}
+	}
 }

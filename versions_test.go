@@ -157,6 +157,7 @@ func (c *cluster) wantNoHandOff(config baton.GatewayConfig) {
 	t.Helper()
 	c.startGateway(baton.GatewayConfig{})
 	leaving := c.startGateway(config)
+	eventually(t, 15*time.Second, "the gateway has heard its stages", func() bool { return leaving.Ready() == nil })
 	stream, err := leaving.Generate(t.Context(), baton.Request{Prompt: prompt(1, 5), MaxTokens: 100_000, Resumable: true})
 	must(t, err)
 	<-stream.Ready()

@@ -41,5 +41,9 @@ The page's test took three tries. Waiting for the verdict "Down" took 30 s, by w
 - Only the simulator now holds bids to 50 ms. A starved gateway does miss that time, and then computes a cached prefix again.
 - No test of real processes loses the directory before the juries are seated. A gateway then goes on as a guest.
 - `TestRelayedGenerationEndsWithItsStream` failed in 1 of 8 stalled runs. The likely cause is fixed: each pause began a front's silence anew, and the relay now adds up the time that it has run. `TestAGatewayThatOftenStallsEndsOnlyALostFrontsGeneration` shows that. The stalled runs were not repeated.
-- Five tests failed once each when starved, and are unchanged. `TestAnEngineMayRearrangeItsBatch` and `TestAWrongMachineIsFoundWithNoMadeUpInput` were refused for load. `TestADrainBesideAnOlderReleaseFinishesItsStreams` found no stage yet. `TestHundredsOfStagesJoinAtOnceUnderLoad` stalled for 30 s. `TestAResumeDoesNotWaitForAGatewayThatFreezesUnderIt` gave up on a live gateway.
+- Five tests failed once each when starved. Their causes were read, and none was reproduced.
+  - `TestAnEngineMayRearrangeItsBatch` and `TestAWrongMachineIsFoundWithNoMadeUpInput` were refused for load, as a starved fleet should. They now ask again, and check every answer as before.
+  - `TestADrainBesideAnOlderReleaseFinishesItsStreams` found no stage yet. `StartGateway` waits only `FirstAnswerTime` for stages, so the test now waits for `Ready`.
+  - `TestAResumeDoesNotWaitForAGatewayThatFreezesUnderIt` gave up on a live gateway, and is unchanged. The suspect is `listenToPulse`, whose 700 ms run on while the listener itself has no core.
+  - `TestHundredsOfStagesJoinAtOnceUnderLoad` stalled for 30 s, and is unchanged. No cause was found.
 - After about 20 s, the reason for a frozen member can change from "no answer" to gRPC's text.
