@@ -38,5 +38,5 @@ func TestAFloodLeavesAnotherCellMemoryForItsOwn(t *testing.T) {
 	}
 	overflowed := s.gatewaysOf(1)[0].owner.Stats().RelayedToRoom
 	measured(t, "%d requests overflowed", overflowed)
-	s.expect(overflowed > 80, "too few")
+	s.expect(overflowed > 100, "too few")
 }

@@ -10,6 +10,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
 
@@ -277,6 +278,11 @@ func TestAPrefixThatDiesBeforeItsCopyCostsUnderOnePrefill(t *testing.T) {
 	if waited > longHistory*time.Millisecond {
 		t.Error("want it sooner than with no cached prefix")
 	}
+	var late error
+	if waited > 5*time.Second {
+		late = fmt.Errorf("the first token came %v after the kill", waited)
+	}
+	known.Fails(t, "kill-before-held-first-token", late)
 }
 
 // standbyOf runs until a process copies more of a stage, and returns it.

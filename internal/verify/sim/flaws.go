@@ -29,8 +29,16 @@ type flaw struct {
 
 // guilt is what the simulator knows of one process's flaw.
 type guilt struct {
-	served bool       // it has computed wrongly for a request
-	outAt  clock.Time // when it lost a vote, or 0
+	bound  map[uint64]bool // the generations that it has had a part in
+	served bool            // it has computed wrongly for a request
+	outAt  clock.Time      // when it lost a vote, or 0
+}
+
+func (g *guilt) note(generation uint64) {
+	if g.bound == nil {
+		g.bound = map[uint64]bool{}
+	}
+	g.bound[generation] = true
 }
 
 // miscompute gives a running stage a flaw, which shows always or now and then.
@@ -136,9 +144,11 @@ func (w *world) mayBeWrong() bool {
 	})
 }
 
-// servedWrongly reports whether a stream may have to fail for a machine's flaw.
-func (w *world) servedWrongly() bool {
-	return slices.ContainsFunc(w.processes, func(p *process) bool { return p.flaw() != nil && p.holder.Stats().Busy > p.holder.Stats().Checking })
+// servedWrongly reports whether a stream may have to fail for the flaw of a machine that was in its route.
+func (w *world) servedWrongly(c *client) bool {
+	return slices.ContainsFunc(w.processes, func(p *process) bool {
+		return p.flaw() != nil && slices.ContainsFunc(c.generations, func(id uint64) bool { return p.guilt.bound[id] })
+	})
 }
 
 // judgeAnswer is for a client that has completed.

@@ -247,7 +247,6 @@ func (p *process) mayLeave(now clock.Time) bool {
 func (p *process) leave(now clock.Time) {
 	if !p.retired && p.mayLeave(now) {
 		p.retired, p.record.Drained = true, p.timedOutAt == 0
-		p.world.haltedWithState = p.world.haltedWithState || p.timedOutAt != 0 && p.holder.Live() > 0
 		p.links.Retire(now)
 	}
 	if !p.links.Releasable(now) {

@@ -162,11 +162,13 @@ type nemesis struct {
 	reached map[uint64]*process
 	// lostWork counts the bindings that were both, and were then given up as lost.
 	lostWork int
+	// produced is how far each binding got. haltedPositions were lost with a stage whose drain had timed out.
+	produced        map[uint64]int
+	haltedPositions int
 	// harmed: a fault was not harmless.
 	harmed bool
 	// leftSlow: a slow stage was never healed, so a rebuild that diverged elsewhere may not finish in time.
 	leftSlow bool
-	excuses
 }
 
 func newNemesis(w *world, m *mode) *nemesis {
@@ -176,7 +178,7 @@ func newNemesis(w *world, m *mode) *nemesis {
 		n.faults = []namedFault{oneOf(w.random, m.faults...), oneOf(w.random, m.faults...), oneOf(w.random, m.faults...)}
 	}
 	w.watch = n.watch
-	n.current, n.reached = map[uint64]bool{}, map[uint64]*process{}
+	n.current, n.reached, n.produced = map[uint64]bool{}, map[uint64]*process{}, map[uint64]int{}
 	w.after(w.upTo(600*time.Millisecond), n.strike)
 	if m.meddles {
 		n.undos = append(n.undos, meddle(w, nil))
@@ -186,16 +188,23 @@ func newNemesis(w *world, m *mode) *nemesis {
 
 func (n *nemesis) watch(p *process, e *record.Event) {
 	w := n.world
-	n.note(e)
+	if n.mode.flaws {
+		p.guilt.note(e.Generation)
+	}
 	switch {
 	case !n.mode.gentle:
 	case p.holder != nil:
 		n.reached[e.Binding] = p
+		if e.Kind == record.Produced {
+			n.produced[e.Binding] = max(n.produced[e.Binding], e.From+e.Count)
+		}
 	case e.Kind == record.Current:
 		n.current[e.Binding] = true
 	case e.Kind == record.Lost && n.current[e.Binding] && n.reached[e.Binding] != nil:
 		if n.reached[e.Binding].timedOutAt == 0 { // or else it may leave with no heir
 			n.lostWork++
+		} else {
+			n.haltedPositions += n.produced[e.Binding]
 		}
 	}
 	switch e.Kind {

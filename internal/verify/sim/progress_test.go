@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -43,6 +45,21 @@ func rebuildStoredPromptTwice(t *testing.T, stages int) {
 	s.expect(errors.Is(next.err, owner.ErrStalled), "it ended with: %v", next.err)
 }
 
+// rebuiltNothingNew returns an error if over 30 s passed after a loss until the first stage had rebuilt more than before it.
+func (s *script) rebuiltNothingNew(lostAt clock.Time) error {
+	reached := 0
+	for _, e := range s.record {
+		switch end := e.From + e.Count; {
+		case e.Kind != record.Rebuilt || e.Stage != 0:
+		case e.At <= lostAt:
+			reached = max(reached, e.From)
+		case end <= reached && e.At-lostAt > 30*time.Second:
+			return fmt.Errorf("it still ran after %v with no new position", e.At-lostAt)
+		}
+	}
+	return nil
+}
+
 // The first heir is lost just before it would have said how far it had got, and the second is far slower.
 // The gateway sees the same as if the first had computed nothing, so it must not fail the request.
 func TestARebuildOfWhatALostHeirNeverToldOfIsProgress(t *testing.T) {
@@ -59,7 +76,9 @@ func TestARebuildOfWhatALostHeirNeverToldOfIsProgress(t *testing.T) {
 		p.engine.slowness = 10
 	}
 	s.crash(s.at(next, 0), betweenTurns, false, false)
+	lostAt := s.now
 	s.awaitClients()
+	known.Fails(t, "untold-progress-counts-twice", s.rebuiltNothingNew(lostAt))
 	for _, p := range s.processes {
 		p.engine.slowness = 0 // or saving the turn would take long
 	}

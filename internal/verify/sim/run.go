@@ -175,7 +175,7 @@ func (n *nemesis) judgeLosses(r *audit.Report) {
 	if r.RedoneSteps > r.AbandonedSteps || r.RedoneSteps > 0 && !excused {
 		w.problem("%d steps were redone, though nothing died, paused, failed or was cut off", r.RedoneSteps)
 	}
-	lost := n.lostWork > 0 || r.LostPositions > 0 && !w.haltedWithState
+	lost := n.lostWork > 0 || r.LostPositions > n.haltedPositions
 	// The only failover allowed is of a bind that crossed the goodbye of an empty holder.
 	if m.gentle && lost && w.memory == plenty {
 		w.problem("with no fault, %d bindings and %d positions were lost", n.lostWork, r.LostPositions)
@@ -416,29 +416,28 @@ func (p *process) movesCache() bool {
 
 // judgeEndings finds generations that failed though nothing forced them to.
 func (w *world) judgeEndings(m *mode, n *nemesis) {
-	poisoned, outbreaks, copies := 0, 0, 0
+	poisoned, outbreaks := 0, 0
 	for _, c := range w.clients {
 		if c.poisoned() {
-			poisoned, outbreaks, copies = poisoned+1, outbreaks+c.cellsReached(), copies+n.copies(c)
+			poisoned, outbreaks = poisoned+1, outbreaks+c.cellsReached()
 		}
 	}
 	for _, c := range w.clients {
 		switch {
-		case c.sentAway && (m.gentle || m.stagesOnly && m.maxFaults == 1): // two resumes at once cut each other
+		case c.sentAway && (m.gentle || m.stagesOnly): // two resumes at once cut each other
 			w.problem("client %d was sent away, though its gateway reached a whole route", c.number)
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
 		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
-		case errors.Is(c.err, owner.ErrStalled) && (n.injected > 1 || poisoned+copies > 1 || c.doomed()) && w.heldUpByEngines(c):
+		case errors.Is(c.err, owner.ErrStalled) && (n.injected > 1 || poisoned > 1 || c.doomed()) && w.heldUpByEngines(c):
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0 && !w.inexact:
-		case errors.Is(c.err, owner.ErrDiverged) && w.servedWrongly():
+		case errors.Is(c.err, owner.ErrDiverged) && w.servedWrongly(c):
 		// Poison that has failed on only one machine is not named.
 		case (errors.Is(c.err, owner.ErrPoisonous) || errors.Is(c.err, owner.ErrModel)) && c.doomed():
-		case (errors.Is(c.err, owner.ErrPoisonous) || errors.Is(c.err, owner.ErrModel)) && n.hounded(c):
 		default:
 			w.problem("client %d failed needlessly: %v", c.number, c.err)
 		}
 	}
-	if m.poisons && w.exits-w.lostToChecks() > w.casualtyLimit()*outbreaks+copies {
+	if m.poisons && w.exits-w.lostToChecks() > w.casualtyLimit()*outbreaks {
 		w.problem("%d poisonous requests cost %d processes", poisoned, w.exits)
 	}
 }

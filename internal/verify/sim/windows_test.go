@@ -6,6 +6,7 @@ import (
 
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/stage/holder"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // largeModel is a device whose calls take 100 ms and 2,048 positions, with a real model's activations.
@@ -34,14 +35,18 @@ func TestACopyKeepsUpBetweenLongCalls(t *testing.T) {
 	const prompt = 2048
 	s := newScript(t, replicas(2), largeModel, standbys, func(s *setup) { s.stages, s.stateBytes = 1, 8<<10 })
 	c := s.request(prompt, 100)
-	s.awaitTokens(c, 30)
-	copied := 0
-	for _, e := range s.record {
-		if e.Kind == record.Copied {
-			copied += e.Count
+	lag := func() error {
+		missing := prompt
+		for _, e := range s.record {
+			if e.Kind == record.Copied {
+				missing -= e.Count
+			}
 		}
+		return atMost("positions of the prompt that the standby lacks", missing, 0)
 	}
-	measured(t, "3 s after the first token, the standby has %d positions", copied)
-	s.expect(copied >= prompt, "want the whole prompt")
+	s.awaitTokens(c, 20) // 2 s
+	known.Fails(t, "copy-lags-long-calls", lag())
+	s.awaitTokens(c, 10)
+	expectNil(t, lag())
 	s.finish()
 }

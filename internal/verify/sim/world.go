@@ -80,9 +80,6 @@ type setup struct {
 // world is a cluster and its one true time.
 type world struct {
 	setup
-	// haltedWithState means that a drain has timed out and its stage has left before all its bindings had heirs.
-	haltedWithState bool
-
 	spec   model.Spec
 	random *rand.Rand
 	now    clock.Time
