@@ -18,6 +18,7 @@ var healthMutants = []policyMutant{
 	}},
 	{"the search for witnesses", "TestNearlyIdleGatewayFindsWitnessesAmongTheSurvivors", []patch{
 		{"gateway/health/witnesses.go", "d.wantsCandidates = true", ""},
+		{"gateway/health/health.go", "d.callRoll(now)", ""}, // which finds some too
 	}},
 	{"a limit for a holder that only witnesses reach", "TestMachineThatOnlyGatewaysCannotReachLosesItsWorkWithinTwoSeconds", []patch{
 		{"gateway/health/silence.go", " || min(d.cutFor(h, now), leased) >= max(d.strain.stretch(cutTime), handshakeTrips*d.queueing)", ""},
@@ -36,6 +37,7 @@ var healthMutants = []policyMutant{
 	}},
 	{"a lease that runs down as a sign of a cut", "TestLongCutOfASharedMachineCostsNoStageItsWork", []patch{
 		{"gateway/health/witnesses.go", "if d.links.Lapsing(", "if false && d.links.Lapsing("},
+		{"gateway/health/witnesses.go", "q.doubtedAt = now", ""}, // which goes by the same sign
 	}},
 	{"another gateway that reaches a stage", "TestGatewayThatAloneMissesAStageSendsItsClientsAwayInTime", []patch{
 		{"gateway/health/gateways.go", "(c.refuted || alone)", "alone"},
@@ -54,12 +56,14 @@ var healthMutants = []policyMutant{
 	}},
 	{"time for a late witness to refute", "TestLateWitnessesStartFewRebuilds", []patch{
 		{"gateway/health/witnesses.go", "handshakeTrips*queueing", "0"},
+		{"gateway/health/witnesses.go", "case inTouch && ", "case "}, // that proof takes as long
 	}},
 	{"acknowledgements that wait for a heartbeat", "TestASlowHeartbeatCarriesTheAcknowledgementOfItsPermit", []patch{
 		{"../endpoint/link/session.go", "s.speaksBy = by", ""},
 	}},
 	{"time to answer after the gateway's own cut", "TestAHiccupAtTheEndOfAGatewaysCutCostsNoWork", []patch{
 		{"gateway/health/witnesses.go", "justBack := ", "justBack := false && "},
+		{"gateway/health/witnesses.go", "d.askAgain(h, now)", ""}, // which gives it some too
 	}},
 	{"a few well machines are enough", "TestAStarvedMajorityLosesItsWork", []patch{
 		{"gateway/health/slow.go", "return 3", "return 1"},

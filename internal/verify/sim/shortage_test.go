@@ -69,6 +69,11 @@ func TestASlowNetworkEverywhereCostsNoFailover(t *testing.T) {
 	if failovers := r.sampleAt(file.Duration).failovers; failovers > 0 {
 		t.Errorf("measured: %d failovers", failovers)
 	}
+	for _, p := range r.processes {
+		if p.links.Stats.Reconnects > 0 {
+			t.Fatalf("measured: %v gave up %d connections that were only slow", p, p.links.Stats.Reconnects)
+		}
+	}
 }
 
 func TestSuddenLagEverywhereEvictsNoStage(t *testing.T) {
