@@ -14,7 +14,7 @@ import (
 // Header carries a ticket over HTTP.
 const Header = "Baton-Ticket"
 
-// FirstHeader, with any value, says that no earlier try with the ticket can have started.
+// FirstHeader says, with any value, that no earlier try with the ticket can have started.
 const FirstHeader = "Baton-First-Try"
 
 const lifetime = 2 * time.Minute
