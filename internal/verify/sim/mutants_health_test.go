@@ -51,7 +51,7 @@ var healthMutants = []policyMutant{
 	{"a stalled connection is kept beside a new one", "TestASlowNetworkEverywhereCostsNoFailover", []patch{
 		{"../endpoint/link/sweep.go", "s.TryNewConnection()", "s.disconnect(now)"},
 	}},
-	{"an overtaken connection is still heard", "TestSuddenLagEverywhereEvictsNoStage", []patch{
+	{"an overtaken connection is still heard", "TestAStageIsHeardWhileANewConnectionIsGreeted", []patch{
 		{"../endpoint/link/receive.go", "s.takeOvertaken(frame, now)", ""},
 	}},
 	{"time for a late witness to refute", "TestLateWitnessesStartFewRebuilds", []patch{

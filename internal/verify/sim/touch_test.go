@@ -143,3 +143,19 @@ func TestAWokenGatewayPreparesNoHeirForAStageThatHasYetToAnswer(t *testing.T) {
 	bindings := s.count(record.Placed, gateway)
 	s.expect(bindings == 2*s.stages, "measured: it made %d bindings, want one for each stage and instance", bindings)
 }
+
+func TestAStageIsHeardWhileANewConnectionIsGreeted(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, oneStage, replicas(1))
+	stage := s.at(s.streaming(20), 0)
+	gateway, session := s.gateway(), s.peerOf(stage).Session()
+	thaw := s.freeze(stage, betweenTurns, false)
+	s.runFor(50 * time.Millisecond)
+	stage.readsLateBy = 300 * time.Millisecond // so its heartbeat comes before its welcome
+	gateway.turn(func(time.Duration) { session.TryNewConnection() })
+	s.await("the hello", session.AwaitsWelcome)
+	greetedAt := gateway.clock()
+	thaw()
+	s.await("a frame", func() bool { return session.Connected() || session.HeardSince(greetedAt) })
+	s.expect(!session.Connected(), "measured: no heartbeat on the old connection counted")
+}
