@@ -230,3 +230,17 @@ func TestADrainingGatewayStaysForItsStreamsWhileNoSuccessorAnswers(t *testing.T)
 	_, err = gateway.Generate(t.Context(), request)
 	must(t, err)
 }
+
+// The live page would save those as losses.
+func TestAGatewayThatHasLeftCallsNoStageGone(t *testing.T) {
+	t.Parallel()
+	gateway := newCluster(t, 1).startGateway(baton.GatewayConfig{})
+	eventually(t, time.Minute, "a route", func() bool { return gateway.Pulse().Ready })
+	gateway.Drain()
+	must(t, gateway.Wait())
+	for _, holder := range gateway.Holders() {
+		if holder.State == "gone" {
+			t.Errorf("%s is gone, because %s", holder.Name, holder.Reason)
+		}
+	}
+}

@@ -202,6 +202,9 @@ func (t *Table) Resume() {
 	t.postponed = t.postponed[:0]
 }
 
+// Retired reports whether Retire has been called.
+func (t *Table) Retired() bool { return t.retired }
+
 // Retire says goodbye on every session and refuses new ones.
 func (t *Table) Retire(now clock.Time) {
 	t.retired = true

@@ -232,6 +232,9 @@ func (l *listing) expected(now clock.Time) bool {
 
 // Holders returns a view of each holder, by replica and stage.
 func (s *Gateway) Holders() []HolderView {
+	if s.links != nil && s.links.Retired() { // its own goodbyes look like their exits
+		return nil
+	}
 	views := make([]HolderView, 0, len(s.view.listed))
 	for _, l := range s.view.listed {
 		view := HolderView{
