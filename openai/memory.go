@@ -3,6 +3,7 @@ package openai
 import (
 	"unsafe"
 
+	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/base/shares"
 	"fernhollow.example/baton/model"
 )
@@ -35,7 +36,10 @@ func (s *Server) reserveMemory(c *completion, account *account) error {
 		c.bytesPerToken += noteOverhead + (1+c.topLogprobs)*logprobBytes
 		need = max(need, keptAllowance+1) // It will soon pass its allowance, so its key must have room.
 	}
-	if c.memory = s.kept.common.open(account); c.memory.Reserve(need) {
+	if c.memory = s.kept.common.open(account); c.Tier == baton.Batch {
+		c.memory.ReopenAsBatch()
+	}
+	if c.memory.Reserve(need) {
 		return nil
 	}
 	if c.memory = s.kept.reserve.open(account); s.gateway.Continues(c.Request) && c.memory.Reserve(need) {

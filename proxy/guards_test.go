@@ -155,6 +155,7 @@ func TestWhatAReplyWillKeepCountsAgainstItsKey(t *testing.T) {
 			endsAt(release)(w, r)
 		}))
 		server.bodies.Resize(1 << 20)
+		server.forecasts.Resize(1 << 20)
 		var all sync.WaitGroup
 		send := func(key, body string) int {
 			refused := make(chan int, 1)

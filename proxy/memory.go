@@ -19,13 +19,15 @@ const (
 	// These are a gateway's.
 	defaultCompletionTokens, defaultChatTokens = 16, 4096
 	// mostReserved keeps a huge max_tokens from being refused for ever, or hiding the gateway's 400.
-	mostReserved = bodyBudget / 4
+	mostReserved = forecastBudget / 4
+	// forecastBudget bounds the log-probabilities that running requests may come to hold.
+	forecastBudget = 512 << 20
 )
 
 type tab = shares.Tab[keyDigest]
 
 // likelyLogprobBytes estimates the log-probabilities of a whole reply. They take a hundred times as much as
-// its text, so they are reserved in advance, and the rest is charged as it comes.
+// its text, so a burst of requests must be refused while they are still small.
 func likelyLogprobBytes(members map[string]json.RawMessage, chat bool) int {
 	if asked := string(members["logprobs"]); asked == "" || asked == "null" || asked == "false" {
 		return 0
@@ -42,11 +44,15 @@ func likelyLogprobBytes(members map[string]json.RawMessage, chat bool) int {
 	return int(min(tokens*(1+top)*logprobBytes, mostReserved))
 }
 
-// reserve gives a completion its memory before any gateway accepts it.
-func (c *completion) reserve(memory *tab) error {
-	c.memory = memory
-	c.likelyReply += c.response.OpeningSize()
-	if !memory.Reserve(cap(c.Body) + cap(c.Seen)*seenBytes + c.response.Size() + c.likelyReply) {
+// reserve gives a completion its memory before any gateway accepts it. The forecast is in a pool
+// of its own, since bytes that may never come must not refuse a request whose bytes are here.
+func (c *completion) reserve(memory, forecast *tab) error {
+	c.memory, c.openingBytes = memory, c.response.OpeningSize()
+	if c.newBatchWork {
+		memory.ReopenAsBatch()
+		forecast.ReopenAsBatch()
+	}
+	if !forecast.Reserve(c.likelyLogprobs) || !memory.Reserve(cap(c.Body)+cap(c.Seen)*seenBytes+c.response.Size()+c.openingBytes) {
 		return errBodyBudget
 	}
 	return nil
@@ -54,5 +60,5 @@ func (c *completion) reserve(memory *tab) error {
 
 // hold charges for what the completion has grown to, with some bytes of its reply.
 func (c *completion) hold(events *resume.Stream, reply int) {
-	c.memory.Hold(events.Size() + c.response.Size() + max(reply, c.likelyReply))
+	c.memory.Hold(events.Size() + c.response.Size() + max(reply, c.openingBytes))
 }

@@ -18,8 +18,10 @@ type completion struct {
 
 	response *responses.Reply // translates the stream, if the client asked for a response
 
-	memory      *tab
-	likelyReply int // the bytes that are reserved for writing the reply
+	memory         *tab
+	openingBytes   int // reserved for writing a response's opening
+	likelyLogprobs int // bytes
+	newBatchWork   bool
 }
 
 // parseCompletion reads only the members that decide the answer's form, and leaves the others as
@@ -61,8 +63,11 @@ func parseCompletion(r resume.Request, earlier *prompts) (*completion, bool) {
 			return nil, false
 		}
 		members["stream_options"] = json.RawMessage(`{"include_usage":true}`)
-		c.likelyReply = likelyLogprobBytes(members, c.chat)
+		c.likelyLogprobs = likelyLogprobBytes(members, c.chat)
 	}
+	var tier string
+	_ = json.Unmarshal(members["service_tier"], &tier) // the gateway judges it
+	c.newBatchWork = tier == "flex" && r.Header.Get(resume.CursorHeader) == ""
 	c.Route = resume.Route{Model: modelIn(members), Conversation: conversationOf(r.Header, members, earlier.conversation)}
 	c.Body = jsonobject.Append(make([]byte, 0, len(r.Body)+64), members)
 	return c, true

@@ -70,6 +70,7 @@ type Server struct {
 	limit       int64
 	places      *shares.Pool[keyDigest]
 	bodies      *shares.Pool[keyDigest]
+	forecasts   *shares.Pool[keyDigest]
 	parsing     *parsing
 	draining    atomic.Bool
 	cutOff      context.CancelCauseFunc
@@ -91,6 +92,7 @@ func NewServer(config Config) (*Server, error) {
 	s.shares, s.logger = config.Shares, logger
 	s.parsing, s.plainGap = newParsing(), keepalive.PlainGap
 	s.places, s.bodies = shares.New[keyDigest](s.limit), shares.New[keyDigest](bodyBudget)
+	s.forecasts = shares.New[keyDigest](forecastBudget)
 	s.errors = statuses.New(http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable)
 	ctx, cutOff := context.WithCancelCause(context.Background())
 	s.cutOff, s.stopped = cutOff, ctx.Done()
@@ -255,7 +257,9 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, body []byte, memo
 		return errOldHTTP
 	}
 	request.Body = nil // the completion has its own
-	if err := c.reserve(memory); err != nil {
+	forecast := s.forecasts.Open(holderOf(r.Header), smallBody)
+	defer forecast.Close()
+	if err := c.reserve(memory, &forecast); err != nil {
 		return err
 	}
 	events, err := s.gateways.Open(r.Context(), c.Generation)

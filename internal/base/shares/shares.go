@@ -16,8 +16,8 @@ type Pool[K comparable] struct {
 	mu             sync.Mutex
 	capacity, used int64
 	holdings       map[K]holding
-	debts          map[K]int64 // see [Tab.Hold]
-	weights        float64     // of the keys that hold something
+	debts          map[debtor[K]]int64 // see [Tab.Hold]
+	weights        float64             // of the keys that hold something
 }
 
 // Holder is a key that takes from a pool.
@@ -26,6 +26,14 @@ type Holder[K comparable] struct {
 	Weight float64
 	// Alone means that there is no other key to keep room for.
 	Alone bool
+
+	batch bool // see [Tab.ReopenAsBatch]
+}
+
+// debtor keeps what a key's batch work owes from refusing its other work.
+type debtor[K comparable] struct {
+	key   K
+	batch bool
 }
 
 type holding struct {
@@ -35,15 +43,20 @@ type holding struct {
 
 // New returns a pool that is all free.
 func New[K comparable](capacity int64) *Pool[K] {
-	return &Pool[K]{capacity: capacity, holdings: map[K]holding{}, debts: map[K]int64{}}
+	return &Pool[K]{capacity: capacity, holdings: map[K]holding{}, debts: map[debtor[K]]int64{}}
 }
 
 // Take reports whether the holder got the amount.
 func (p *Pool[K]) Take(h Holder[K], amount int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	held, debt := p.holdings[h.Key], p.debts[h.Key]
-	free := p.capacity - p.used - debt
+	held, debt := p.holdings[h.Key], p.debts[debtor[K]{h.Key, false}]
+	capacity := p.capacity
+	if h.batch {
+		capacity /= 2
+		debt += p.debts[debtor[K]{h.Key, true}]
+	}
+	free := capacity - p.used - debt
 	weights := p.weights - held.weight + h.Weight
 	withinShare := h.Alone || float64(held.amount+debt) <= lending*float64(free-amount)*h.Weight/weights
 	nearlyEmpty := lending*(p.used+debt+amount) <= free-amount // or a very light key would be refused with nobody to gain
@@ -74,7 +87,8 @@ func (p *Pool[K]) Give(key K, amount int64) {
 }
 
 // owe changes a key's debt, which counts as taken for that key, and as free for all others.
-func (p *Pool[K]) owe(key K, change int64) {
+func (p *Pool[K]) owe(h Holder[K], change int64) {
+	key := debtor[K]{h.Key, h.batch}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.debts[key] += change; p.debts[key] == 0 {

@@ -16,6 +16,13 @@ func (p *Pool[K]) Open(holder Holder[K], allowance int) Tab[K] {
 	return Tab[K]{pool: p, holder: holder, allowance: allowance}
 }
 
+// ReopenAsBatch empties the tab, which from then on takes only what leaves half of the pool free.
+// Memory cannot be taken back from batch work, so other work needs its room kept in advance.
+func (t *Tab[K]) ReopenAsBatch() {
+	t.Close()
+	t.holder.batch = true
+}
+
 // Reserve reports whether the request may hold a total of bytes, and if so sets the tab to that.
 func (t *Tab[K]) Reserve(total int) bool {
 	more := t.beyond(total)
@@ -35,7 +42,7 @@ func (t *Tab[K]) Reserve(total int) bool {
 func (t *Tab[K]) Hold(total int) {
 	if !t.Reserve(total) {
 		more := t.beyond(total)
-		t.pool.owe(t.holder.Key, more)
+		t.pool.owe(t.holder, more)
 		t.owed += more
 	}
 }
@@ -51,7 +58,7 @@ func (t *Tab[K]) beyond(total int) int64 {
 
 func (t *Tab[K]) giveBack(amount int64) {
 	if repaid := min(amount, t.owed); repaid > 0 {
-		t.pool.owe(t.holder.Key, -repaid)
+		t.pool.owe(t.holder, -repaid)
 		t.owed, amount = t.owed-repaid, amount-repaid
 	}
 	if amount > 0 {
