@@ -16,7 +16,7 @@ func (s *Server) probe(path string) func() error {
 	case "/livez":
 		return s.checkLive
 	case "/ready":
-		return s.checkRoom
+		return func() error { return s.balancers.tell(s.checkRoom()) }
 	case "/readyz":
 		return s.checkServing
 	}

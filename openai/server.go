@@ -79,6 +79,7 @@ type Server struct {
 	intake          *intake
 	errors          *statuses.Counts
 	arrivals        arrivals
+	balancers       balancers
 	targets         targets
 	peers           peers
 	tunnels         tunnels

@@ -98,12 +98,14 @@ func (r *replies) noteSlowReaders() int {
 	return len(conns)
 }
 
-// Shutdown refuses new requests, waits until the replies in progress have been read, and then stops
-// listening. When ctx ends, it cuts them. Drain the gateway first, so that it hands its streams off.
+// Shutdown refuses new requests, waits until the replies in progress have been read and load balancers
+// have had time to see /ready fail, and then stops listening. When ctx ends, it cuts the replies.
+// Drain the gateway first, so that it hands its streams off.
 func (s *Server) Shutdown(ctx context.Context) error {
 	defer s.writers.stop()
 	replies := &s.connections.replies
 	replies.closing.Store(true)
+	s.balancers.leave(ctx)
 	for replies.noteSlowReaders() > 0 && ctx.Err() == nil {
 		s.http.SetKeepAlivesEnabled(false) // which closes each connection once its reply is written
 		time.Sleep(shutdownPoll)

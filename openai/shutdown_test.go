@@ -197,3 +197,22 @@ func TestADrainLastsUntilASlowClientHasReadAll(t *testing.T) {
 	_ = conn.Close()
 	await(t, "the gateway to leave", func() bool { return len(left) > 0 })
 }
+
+func TestAServerAnswersUntilALoadBalancerHasNoticedItsEnd(t *testing.T) {
+	t.Parallel()
+	f := newCluster(t).start(1).front()
+	var checked time.Time
+	await(t, "the check to pass", func() bool {
+		checked = time.Now()
+		return f.get("/ready").StatusCode == http.StatusOK
+	})
+	conn := f.dial(postOf(ask(`"prompt":"hi","max_tokens":1`)))
+	f.answer(conn).body()
+	shut := make(chan error, 1)
+	go func() { shut <- f.Shutdown(t.Context()) }()
+	_, _ = io.Copy(io.Discard, conn)
+	if open := time.Since(checked); open < 2*time.Second {
+		t.Errorf("a connection that might be reused was closed %v after a check had passed", open)
+	}
+	wantSame(t, <-shut, nil)
+}

@@ -41,12 +41,15 @@ make_network() {
 	done
 }
 
+configure_balancer() { sed "s|/etc/baton|$work|" deploy/haproxy.cfg >"$work/haproxy.cfg"; }
+
 configure() {
 	"$baton" keygen "$work/key" >/dev/null
 	echo secret name=test >"$work/api-keys"
 	openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=baton -addext subjectAltName=IP:127.0.0.1 -keyout - >"$work/site.pem" 2>/dev/null
 	export CURL_CA_BUNDLE=$work/site.pem
-	sed "s|/etc/baton|$work|" deploy/haproxy.cfg >"$work/haproxy.cfg"
+	configure_balancer
+	[[ ! -v OLD ]] || sed -i 's/retry-on conn-failure/& empty-response/' "$work/haproxy.cfg" # as earlier releases had it
 	set -a
 	# shellcheck source=/dev/null
 	source <(sed "s|/etc/baton|$work|" deploy/baton.env)
@@ -156,6 +159,9 @@ upgrade_across_protocols() {
 		sleep 1 # for the load balancer to notice the gateway
 	done
 	await serving 12
+	configure_balancer
+	kill -USR2 "${pids[haproxy]}" # as in `systemctl reload`
+	await grep -q 'Former worker.*exited' "$work/haproxy.log"
 }
 
 add_and_remove_a_machine() {
@@ -221,7 +227,7 @@ done
 [[ -v ETCD ]] || on front "$baton" free-names --first-start
 await serving 12
 on front "$baton" status
-launch haproxy front haproxy -f "$work/haproxy.cfg"
+launch haproxy front haproxy -W -f "$work/haproxy.cfg"
 await ask 1 >/dev/null 2>&1
 
 if [[ -v OLD ]]; then under_load upgrade_across_protocols; fi
