@@ -37,6 +37,8 @@ type Report struct {
 	Incarnation uint64
 	// Known are those that the sender knew. No voucher of those that are Done runs for an earlier incarnation, or ever will.
 	Known, Done []uint64
+	// Newcomer means that the sender has only been a guest, so there may be a fleet that it never knew.
+	Newcomer bool
 }
 
 // Clerk is a Directory that works with juries. Its calls retry through outages until ctx ends.

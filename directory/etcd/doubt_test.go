@@ -188,3 +188,22 @@ func TestOnlyAnEarlierFleetRefutesAFirstStart(t *testing.T) {
 		}
 	}
 }
+
+func TestAJurorThatWasOnlyEverAGuestOpensNoDirectory(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	path := b.proxy(b.members[0].ClientAddress)
+	b.juror(etcd.Config{Endpoints: []string{path.address}}, "a", "")
+	b.awaitJuriesUnder(etcd.DefaultPrefix, 1)
+	mend := path.cut()
+	b.restart(func() { b.wipe(b.members...) })
+	newcomer := b.juror(etcd.Config{}, "b", "")
+	b.restart(func() { b.wipe(b.members...) })
+	for end := time.Now().Add(8 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if newcomer.Name() == "b" {
+			t.Fatal("the directory has opened with no word from the first fleet")
+		}
+	}
+	mend()
+	b.awaitName(newcomer, "b")
+}

@@ -83,6 +83,9 @@ func (c *Court) Observe(changes []directory.Change, now clock.Time) {
 		}
 	}
 	for _, change := range changes {
+		if change.Juror.ID == c.config.Juror.ID && RealName(change.Name) == change.Name {
+			c.juror.wasNamed = true
+		}
 		if !change.Gone {
 			c.noteIncarnation(change.Epoch.Incarnation, now)
 		}

@@ -26,6 +26,7 @@ type juror struct {
 	incarnations []uint64
 	reported     bool
 	owesReport   bool
+	wasNamed     bool       // it has seen itself listed, and not as a guest
 	exitsDueAt   clock.Time // when to report those that have exited
 	dueAt        clock.Time
 	prunedAt     clock.Time
@@ -140,8 +141,13 @@ func (c *Court) noteIncarnation(incarnation uint64, now clock.Time) {
 	if j.incarnations = append(j.incarnations, incarnation); len(j.incarnations) > 1 {
 		j.owesReport = true
 		clear(j.exited) // so that they are reported again
-		c.config.Report(directory.Report{Incarnation: incarnation, Known: append(c.docket.knownJurors(now), c.config.Juror.ID)})
+		c.reportKnown(now)
 	}
+}
+
+func (c *Court) reportKnown(now clock.Time, done ...uint64) {
+	known := append(c.docket.knownJurors(now), c.config.Juror.ID)
+	c.config.Report(directory.Report{Incarnation: c.juror.present(), Known: known, Done: done, Newcomer: !c.juror.wasNamed})
 }
 
 func (j *juror) present() uint64 { return j.incarnations[len(j.incarnations)-1] }
@@ -164,6 +170,6 @@ func (c *Court) reportIfDone(now clock.Time) {
 	}
 	if j.reached(end, now) {
 		j.owesReport, j.reported, j.incarnations = false, true, []uint64{j.present()}
-		c.config.Report(directory.Report{Incarnation: j.present(), Known: append(c.docket.knownJurors(now), c.config.Juror.ID), Done: []uint64{c.config.Juror.ID}})
+		c.reportKnown(now, c.config.Juror.ID)
 	}
 }

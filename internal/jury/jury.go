@@ -18,6 +18,7 @@
 //     If members that were told of a first start have given the name away, it claims a guest's.
 //  8. A directory that may have forgotten all is closed to other claims, until every juror has reported
 //     that its vouchers for the old incarnation have run out, and that it gives no more.
+//     One of them must have held a real name, since a guest may have known only a directory that was closed too.
 //
 // The model has no old disks, so the tests of package etcd check this one:
 //
@@ -60,18 +61,23 @@ func Frees(mark directory.Mark, acknowledged int) bool {
 type Roll struct {
 	Awaited []uint64 `json:"awaited"`
 	Done    []uint64 `json:"done"`
+	// Partial means that only newcomers have said whom to await.
+	Partial bool `json:"partial,omitempty"`
 	// Waived means that an operator has answered for the rest.
 	Waived bool `json:"waived,omitempty"`
 }
 
 // Add takes a juror's report.
 func (r *Roll) Add(report directory.Report) {
+	if len(report.Known) > 0 {
+		r.Partial = report.Newcomer && (r.Partial || len(r.Awaited) == 0)
+	}
 	r.Awaited, r.Done = union(r.Awaited, report.Known), union(r.Done, report.Done)
 }
 
 // Complete reports whether the fleet has found the directory.
 func (r *Roll) Complete() bool {
-	return r.Waived || len(r.Awaited) > 0 && len(union(r.Awaited, r.Done)) == len(r.Done)
+	return r.Waived || !r.Partial && len(r.Awaited) > 0 && len(union(r.Awaited, r.Done)) == len(r.Done)
 }
 
 func union(a, b []uint64) []uint64 {
