@@ -9,7 +9,7 @@ import (
 )
 
 // This file settles an exam whose answers differ. A conviction is for good, so there is none while those that
-// have not been heard could turn the vote round. The next exam tries again.
+// have not been heard could turn the vote round. The exam is then adjourned: see adjournments.go.
 
 // settle convicts those that are outvoted.
 func (s *Gateway) settle(e *exam, now clock.Time) {
@@ -27,7 +27,8 @@ func (s *Gateway) settle(e *exam, now clock.Time) {
 			}
 			return
 		}
-		if _, lead := poll.Lead(machinesOf(s.unheard(e, now))...); lead < 0 {
+		if _, lead := poll.Lead(machinesOf(s.unheard(e, votes > 1 && lead > 0, now))...); lead < 0 {
+			s.adjourn(e, poll, now)
 			return
 		}
 	}
@@ -39,6 +40,7 @@ func (s *Gateway) settle(e *exam, now clock.Time) {
 			s.convict(t.listing, now)
 		}
 	}
+	s.liftSuspensions(e, now)
 	if differ(e.earlier.Answer, right.Answer) {
 		s.noteFailedExam(e, right, now)
 		e.earlier, e.expected = right, right.Answer
@@ -77,18 +79,22 @@ func (s *Gateway) reserves(e *exam, evenIfOut bool) []*listing {
 	})
 }
 
-// unheard returns those that have not voted in this exam, and may yet in it or a later one.
-func (s *Gateway) unheard(e *exam, now clock.Time) []*listing {
+// unheard returns those that have not voted in this exam, and may yet. A majority waits for none that has exited.
+func (s *Gateway) unheard(e *exam, majority bool, now clock.Time) []*listing {
 	all := s.column(e.stage)
 	for _, voter := range s.checks.courts[e.stage].lostLately(now) {
 		all = append(all, voter.listing)
 	}
+	alive := s.winners(e.stage, now)
 	return slices.DeleteFunc(all, func(l *listing) bool {
 		t := e.sitterOf(l)
 		if t != nil && (t.firm || s.waitsFor(e, t, now)) {
 			return t.firm
 		}
-		return l.conduct.standing != wire.Admitted && !l.untold()
+		if l.untold() {
+			return l.outOfReach(now)
+		}
+		return !l.admitted() || majority && !slices.Contains(alive, l)
 	})
 }
 

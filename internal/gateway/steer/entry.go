@@ -22,7 +22,7 @@ func (s *Gateway) recount(stage int, now clock.Time) {
 	s.dropLapsedFindings(stage, now)
 	alive := slices.DeleteFunc(s.column(stage), func(l *listing) bool { return l.Verdict == health.Gone })
 	present := slices.DeleteFunc(slices.Clone(alive), func(l *listing) bool {
-		return !l.conduct.told || l.Verdict == health.Unreachable && !l.expected(now)
+		return !l.conduct.told || l.outOfReach(now)
 	})
 	found, decided := s.countFirstAnswers(stage, alive, present)
 	if !decided {

@@ -170,6 +170,9 @@ func (s *Gateway) takeChecked(l *listing, m *wire.Checked, now clock.Time) {
 			s.askPanel(e, now)
 		}
 	case differ(m.Answer, t.answer) || m.Changed:
+		if m.Changed {
+			s.noteChangedReplay(l, now)
+		}
 		s.convict(l, now)
 	default:
 		t.firm = m.Answer != 0
@@ -209,7 +212,11 @@ func (s *Gateway) advance(e *exam, now clock.Time) {
 	}
 	s.judgeEntry(e, !waits() || e.late(now), now)
 	s.tellPasses(e, now)
-	if !waits() {
+	switch {
+	case waits():
+	case e.adjourned():
+		s.askAgain(e, now)
+	default:
 		if s.seemsFatal(e) {
 			s.checks.courts[e.stage].fatal = e
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/gateway/vote"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
@@ -54,6 +55,21 @@ func (c *court) noteAdmitted(l *listing) {
 	c.lost = slices.DeleteFunc(c.lost, func(v lostVoter) bool {
 		return v.Host == l.Host && roster.PublicName(v.Name) == roster.PublicName(l.Name)
 	})
+}
+
+// noteConvicted keeps the findings though no peer was there to outvote the holder.
+func (c *checks) noteConvicted(l *listing) {
+	court := &c.courts[l.Stage]
+	court.findings.Contested, court.drained = true, court.drained && l.Leaving
+	c.reopen(l.Stage)
+}
+
+// noteChangedReplay has newcomers replay the specimen to which a holder has changed its answer.
+func (s *Gateway) noteChangedReplay(l *listing, now clock.Time) {
+	if first := l.conduct.firstReplay; first.Answer != 0 && l.admitted() {
+		poll := vote.Poll{Ballots: []vote.Ballot{l.ballot(first.Answer)}}
+		s.noteFailedExam(&exam{stage: l.Stage, specimen: first.Specimen}, poll.Winner(), now)
+	}
 }
 
 // lostLately returns the voters whose return is still waited for.

@@ -40,6 +40,7 @@ func (s *Gateway) seemsFatal(e *exam) bool { return e.untried() && !s.mayAnswer(
 
 func (s *Gateway) takePrecedent(l *listing, m *wire.Precedent) {
 	l.conduct.precedent = *m
+	l.conduct.firstReplay = *m
 	s.checks.keepSpecimen(l.Stage, m.Specimen)
 }
 

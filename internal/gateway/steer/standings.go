@@ -31,6 +31,10 @@ type conduct struct {
 	precedent wire.Precedent
 	passedAt  clock.Time    // when it was asked in the latest exam that it has passed
 	findings  wire.Findings // that it has, or has been sent
+	// firstReplay is the precedent that it repeats in place of a first answer.
+	firstReplay wire.Precedent
+	// suspendedBy is the adjourned exam until whose end it gets no work.
+	suspendedBy *exam
 }
 
 type checks struct {
@@ -72,6 +76,12 @@ func (s *Gateway) setStanding(l *listing, standing wire.Standing, since, now clo
 	if reason != "" && standing != l.conduct.standing {
 		s.config.Logger.Error("not using a stage", "stage", l.Name, "because", reason)
 	}
+	if l.admitted() && standing == wire.Convicted {
+		s.checks.noteConvicted(l)
+	}
+	if standing == wire.Admitted && l.conduct.suspendedBy != nil {
+		reason = whySuspended
+	}
 	l.conduct.standing, l.conduct.since = standing, since
 	if l.admitted() {
 		s.checks.courts[l.Stage].noteAdmitted(l)
@@ -90,6 +100,10 @@ func (l *listing) admitted() bool { return l.conduct.standing == wire.Admitted }
 // untold reports whether the holder may yet tell of a standing.
 func (l *listing) untold() bool {
 	return (l.conduct.checked || l.conduct.replays) && !l.conduct.told && l.Verdict != health.Gone
+}
+
+func (l *listing) outOfReach(now clock.Time) bool {
+	return l.Verdict == health.Unreachable && !l.expected(now)
 }
 
 // reopen has a stage's vote counted at the next Tick.

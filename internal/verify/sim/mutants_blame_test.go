@@ -128,6 +128,18 @@ var checksMutants = []policyMutant{
 	{"a tie waits for a lost machine", "TestATieWaitsForAMachineThatIsAway", []patch{
 		{"gateway/steer/view.go", "s.checks.noteDelisted(l, now)", ""},
 	}},
+	{"a majority waits for no dead voter", "TestDeadVotersShieldNoWrongMachine", []patch{
+		{"gateway/steer/disputes.go", "votes > 1 && lead > 0", "false"},
+	}},
+	{"no work during an adjournment", "TestADisputedMachineGetsNoWorkWhileVotersAreAway", []patch{
+		{"gateway/steer/disputes.go", "s.adjourn(e, poll, now)", ""},
+	}},
+	{"an adjournment ends doubtful streams", "TestAStreamOfAnOutvotedMachineFailsWhileVotersAreAway", []patch{
+		{"gateway/steer/adjournments.go", "s.Doubt(&t.peer, now)", ""},
+	}},
+	{"any conviction keeps the findings", "TestARestartClearsNoMachineThatWasConvictedAlone", []patch{
+		{"gateway/steer/standings.go", "s.checks.noteConvicted(l)", ""},
+	}},
 	{"a convict breaks a tie", "TestAThirdMachineSettlesATieThatTheSoundOneLost", []patch{
 		{"gateway/steer/disputes.go", "evenIfOut && out", "false && out"},
 	}},
