@@ -78,3 +78,7 @@ func TestKnownResumeDropsSavedVictim(t *testing.T) {
 func TestKnownPlainConversationsChangeVersion(t *testing.T) {
 	known.Fails(t, "plain-conversations-change-version", play(t, "plain-conversations-change-version"))
 }
+
+func TestKnownLastStageCutFromGatewayRedoesSteps(t *testing.T) {
+	known.Fails(t, "last-stage-cut-from-gateway-redoes-steps", play(t, "last-stage-cut-from-gateway-redoes-steps"))
+}
