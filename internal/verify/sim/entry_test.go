@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -69,6 +70,33 @@ func TestAPeerThatIsLostDuringANewcomersCheckStillKeepsItOut(t *testing.T) {
 			play(s)
 		})
 	}
+}
+
+func TestAPeerIsAskedAlongWithANewcomer(t *testing.T) {
+	s := newChecked(t, 1, oneStage)
+	s.runFor(time.Second)
+	s.startWrongNewcomer()
+	asked, answered := 0, false
+	s.overhear = func(m wire.Message) {
+		switch m.(type) {
+		case *wire.Check:
+			asked++
+		case *wire.Checked:
+			answered = true
+		}
+	}
+	s.await("an answer", func() bool { return answered })
+	s.expect(asked == 2, "measured: %d engines were asked before the first answered", asked)
+}
+
+// Only one engine at a time gets an input that none has replayed yet, so the peer is never asked.
+func TestKnownANewcomerWhoseOnlyPeerDiesInItsCheckGetsIn(t *testing.T) {
+	s := newWithWrongNewcomer(t, func(*script, *process) {})
+	s.awaitNewCheck()
+	s.runFor(50 * time.Millisecond)
+	s.crash(s.processes[0], betweenTurns, false, false)
+	s.runFor(2 * time.Minute)
+	known.Fails(t, "lost-peer-admits-newcomer", atMost("wrong answers", s.wrongAnswers(), 0))
 }
 
 func (s *script) awaitNewCheck() {

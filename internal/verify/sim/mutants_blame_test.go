@@ -104,7 +104,7 @@ var checksMutants = []policyMutant{
 		{"gateway/steer/entry.go", "(stage, alive, present)", "(stage, present, present)"},
 		{"gateway/steer/entry.go", "s.knownFindings(stage)", "s.knownFindings(stage)[:0]"},
 	}},
-	{"a newcomer's peers are asked at once", "TestAPeerThatIsLostDuringANewcomersCheckStillKeepsItOut", []patch{
+	{"a newcomer's peers are asked at once", "TestAPeerIsAskedAlongWithANewcomer", []patch{
 		{"gateway/steer/exams.go", "if subject.conduct.awaitsEntry() && !e.untried() {", "if false {"},
 	}},
 	{"a silent peer's earlier answer", "TestSilentPeersLetNoWrongNewcomerIn", []patch{

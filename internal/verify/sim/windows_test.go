@@ -47,6 +47,6 @@ func TestACopyKeepsUpBetweenLongCalls(t *testing.T) {
 	s.awaitTokens(c, 20) // 2 s
 	known.Fails(t, "copy-lags-long-calls", lag())
 	s.awaitTokens(c, 10)
-	expectNil(t, lag())
+	s.expect(lag() == nil, "measured: 3 s after the first token: %v", lag())
 	s.finish()
 }
