@@ -74,7 +74,8 @@ func TestAPeerThatIsLostDuringANewcomersCheckStillKeepsItOut(t *testing.T) {
 
 func TestAPeerIsAskedAlongWithANewcomer(t *testing.T) {
 	s := newChecked(t, 1, oneStage)
-	s.runFor(time.Second)
+	s.awaitNewCheck()
+	s.runFor(100 * time.Millisecond) // so that no routine check is due
 	s.startWrongNewcomer()
 	asked, answered := 0, false
 	s.overhear = func(m wire.Message) {
