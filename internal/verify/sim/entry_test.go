@@ -73,9 +73,9 @@ func TestAPeerThatIsLostDuringANewcomersCheckStillKeepsItOut(t *testing.T) {
 }
 
 func TestAPeerIsAskedAlongWithANewcomer(t *testing.T) {
-	s := newChecked(t, 1, oneStage)
+	s := newReplaying(t)
 	s.awaitNewCheck()
-	s.runFor(100 * time.Millisecond) // so that no routine check is due
+	s.runFor(100 * time.Millisecond) // the peer has now replayed its specimen
 	s.startWrongNewcomer()
 	asked, answered := 0, false
 	s.overhear = func(m wire.Message) {
