@@ -146,7 +146,9 @@ func (s *Store) Search(id string) ([]baton.Trace, error) {
 			return r.traces, r.err
 		case <-late:
 			s.warn("cannot read the request history", errSlowDisk)
-			return nil, errSlowDisk
+			waiting, gap := s.searchQueue(id)
+			explainMissingEnds(waiting, gap)
+			return waiting, errors.Join(errSlowDisk, gap)
 		}
 	}
 }

@@ -231,13 +231,13 @@ func TestAnotherVersionIsReported(t *testing.T) {
 
 func TestAHungDiskHoldsUpNeitherLookupsNorTheExit(t *testing.T) {
 	t.Parallel()
-	s, trace := open(t, t.TempDir(), 1<<30), started(time.Now())
+	s, trace := open(t, t.TempDir(), 1<<30), ended(started(time.Now()))
 	s.diskMu.Lock()
 	defer s.diskMu.Unlock()
 	s.AddTrace(trace)
 	var calls sync.WaitGroup
 	for range 2 * maxLookups {
-		calls.Go(func() { wantOutcomes(t, s.Lookup(trace.ID), "") })
+		calls.Go(func() { wantOutcomes(t, s.Lookup(trace.ID), "completed") })
 	}
 	calls.Go(s.Close)
 	calls.Wait()
