@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/operate/control"
 )
 
@@ -22,12 +23,13 @@ func (t *target) askAll(ctx context.Context, question control.Question) (control
 
 // confirm returns once every gateway has the question's controls, and its place has no work.
 // It says what it waits for whenever that changes.
-func (t *target) confirm(ctx context.Context, question control.Question, progress io.Writer) (control.Census, error) {
+func (t *target) confirm(ctx context.Context, question control.Question, progress io.Writer, expected ...directory.Record) (control.Census, error) {
 	var census control.Census
 	for said, heardAt := "", time.Now(); ; {
 		var err error
 		if census = census.AskGatewaysAgain(ctx); census.Done() || len(census.Silent) > 0 {
-			census, err = t.askAll(ctx, question)
+			census, err = control.AskAll(ctx, t.directory, t.dataPlane, question, expected...)
+			expected = census.Expected
 		}
 		news := fmt.Sprintf("still there: streams %d, standbys %d", census.Streams, census.Copies)
 		switch err = errors.Join(err, errors.Join(census.Silent...)); {

@@ -74,7 +74,7 @@ func (c *cordonCommand) cordon(ctx context.Context, target *target, stdout io.Wr
 		return nil, err
 	}
 	fmt.Fprintf(stdout, "%s is cordoned\n", place)
-	if census, err = target.confirm(ctx, control.Question{Place: place, Controls: controls}, stdout); err != nil {
+	if census, err = target.confirm(ctx, control.Question{Place: place, Controls: controls}, stdout, census.Expected...); err != nil {
 		return nil, fmt.Errorf("%s stays cordoned, and may still have work: %w", place, err)
 	}
 	_, err = fmt.Fprintf(stdout, "%s has no work\n", place)

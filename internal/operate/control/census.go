@@ -3,7 +3,9 @@ package control
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -62,6 +64,8 @@ type Census struct {
 	Gateways, There []directory.Record
 	// Silent has an error for each gateway that gave no answer, and each such stage that is or may be at the place.
 	Silent []error
+	// Expected are the processes at the place that were asked, and are not known to have ended.
+	Expected []directory.Record
 
 	question Question
 	via      transport.Transport
@@ -71,10 +75,12 @@ type Census struct {
 func (c Census) Done() bool { return c.Work == Work{} && len(c.Silent) == 0 }
 
 // AskAll puts a question to the processes that the directory lists, and then to any others that their answers name.
-func AskAll(ctx context.Context, names directory.Directory, via transport.Transport, question Question) (Census, error) {
+// Those that an earlier census expects must answer too, or be seen to have ended: a paused one outlives its lease.
+func AskAll(ctx context.Context, names directory.Directory, via transport.Transport, question Question, expected ...directory.Record) (Census, error) {
 	census := Census{question: question, via: via}
 	entries, err := names.List(ctx, "")
 	if err != nil {
+		census.Expected = expected
 		return census, err
 	}
 	var listed []directory.Record
@@ -86,7 +92,7 @@ func AskAll(ctx context.Context, names directory.Directory, via transport.Transp
 			census.There = append(census.There, entry.Record)
 		}
 	}
-	census.spread(ctx, listed)
+	census.spread(ctx, listed, expected)
 	return census, ctx.Err()
 }
 
@@ -105,10 +111,10 @@ type reply struct {
 	err  error
 }
 
-func (c *Census) spread(ctx context.Context, next []directory.Record) {
+func (c *Census) spread(ctx context.Context, next, expected []directory.Record) {
 	var replies []reply
 	asked, serves := map[uint64]bool{}, map[uint64]bool{} // by instance
-	var quiet []directory.Record
+	quiet := expected
 	for len(next)+len(quiet) > 0 {
 		for _, process := range next {
 			serves[process.Instance] = true
@@ -123,8 +129,15 @@ func (c *Census) spread(ctx context.Context, next []directory.Record) {
 		}
 	}
 	for _, r := range replies {
-		c.add(r, serves[r.from.Instance])
+		isExpected := slices.ContainsFunc(expected, func(process directory.Record) bool { return process.Instance == r.from.Instance })
+		c.add(r, serves[r.from.Instance] || isExpected && !r.showsEnd(replies))
 	}
+}
+
+// showsEnd reports whether nothing listens at the process's address, or another has answered there.
+func (r reply) showsEnd(all []reply) bool {
+	return errors.Is(r.err, syscall.ECONNREFUSED) ||
+		slices.ContainsFunc(all, func(other reply) bool { return other.err == nil && other.from.Address == r.from.Address })
 }
 
 func (c *Census) ask(ctx context.Context, processes []directory.Record) []reply {
@@ -148,6 +161,9 @@ func (c *Census) add(r reply, serves bool) {
 	}
 	info, _ := roster.Decode(r.from)
 	isThere := c.question.Has(info.Host, info.Zone)
+	if isThere && (serves || r.err == nil) {
+		c.Expected = append(c.Expected, r.from)
+	}
 	if r.err != nil {
 		if serves && (isThere || info.Role != roster.Stage) {
 			c.Silent = append(c.Silent, r.err)
