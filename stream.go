@@ -148,6 +148,13 @@ func (s *Stream) HitEndOfText() bool {
 	return s.endOfText
 }
 
+// Ended reports whether the generation is over, though tokens may wait to be taken.
+func (s *Stream) Ended() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.err != nil
+}
+
 // CachedTokens returns how much of the prompt was found stored. It is known from the first
 // token on, and stays the same after a resume.
 func (s *Stream) CachedTokens() int {

@@ -70,7 +70,7 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 		return s.turnAway(r, account, err)
 	}
 	defer s.gateway.BeginReply()()
-	s.connections.replies.add(connectionOf(r.Context()))
+	defer s.connections.replies.add(connectionOf(r.Context()), c.generation)()
 	account.accepted.Add(1)
 	account.live.Add(1)
 	s.startMeter(c, account)

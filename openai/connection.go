@@ -24,7 +24,7 @@ type connection struct {
 	all   *connections
 	armed time.Time // when the deadline was last moved
 
-	// For Close: the client was found behind in a drain, its reply is all written, and a write to it has failed.
+	// For Close: the client was found behind, its reply is all written, and a write to it has failed.
 	behind, idle, failed atomic.Bool
 	lingering            sync.Once
 

@@ -43,7 +43,7 @@ func newConnections(logger *slog.Logger) *connections {
 	c := &connections{
 		Limiter:  connlimit.New(0, logger),
 		plainGap: keepalive.PlainGap,
-		replies:  replies{conns: map[*connection]func(){}},
+		replies:  replies{conns: map[*connection]*outgoing{}},
 		requests: resource{newPool(0), newPool(0)},
 		probes:   newPool(0),
 		sharing:  newSharing(),

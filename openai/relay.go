@@ -71,7 +71,7 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, account *account)
 				c.answered.Store(true)
 				c.ReadCloser, reply.Body = reply.Body, c
 				letGo()
-				s.connections.replies.add(conn)
+				s.connections.replies.add(conn, nil)
 			})
 		})
 		switch {

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/sys/rawio"
 )
 
@@ -30,33 +31,54 @@ type replies struct {
 	begin   func() (done func()) // counts a reply as the gateway's work
 
 	mu    sync.Mutex
-	conns map[*connection]func() // done, for a client that is behind
+	conns map[*connection]*outgoing
 }
 
-func (r *replies) add(c *connection) {
+// outgoing is a reply on its way. It is the gateway's work until a look in a drain finds it sent, or its connection closes.
+type outgoing struct {
+	generation *baton.Stream // nil if it runs elsewhere, and once the handler has returned
+	done       func()
+}
+
+// add returns what to call once the reply is all written.
+func (r *replies) add(c *connection, generation *baton.Stream) (written func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if _, known := r.conns[c]; !known {
-		r.conns[c] = nil
+	if r.conns[c] == nil {
+		r.conns[c] = &outgoing{generation, sync.OnceFunc(r.begin())}
+	}
+	reply := r.conns[c]
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		reply.generation = nil // or an idle connection would keep its tokens
 	}
 }
 
 func (r *replies) remove(c *connection) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if done := r.conns[c]; done != nil {
-		done()
+	if reply := r.conns[c]; reply != nil {
+		reply.done()
 	}
 	delete(r.conns, c)
 }
 
-// noteBehind counts a reply as work until its client has closed, since being written says little of it.
-func (r *replies) noteBehind(c *connection) {
+// look judges a client once its generation has ended, since until then it may catch up.
+// The reply of one that is behind stays work until it has closed, as a load balancer may hold much of it.
+func (r *replies) look(c *connection) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if done, known := r.conns[c]; known && done == nil {
-		c.behind.Store(true)
-		r.conns[c] = r.begin()
+	reply := r.conns[c]
+	if reply == nil || reply.generation != nil && !reply.generation.Ended() {
+		return
+	}
+	written := c.idle.Load() // first, so that no write comes after the count
+	if c.socket != nil && c.stream == nil {
+		_ = c.socket.Control(func(fd uintptr) { c.behind.CompareAndSwap(false, rawio.Unsent(fd) > 0) })
+	}
+	if written && !c.behind.Load() {
+		reply.done()
 	}
 }
 
@@ -84,13 +106,7 @@ func (r *replies) noteSlowReaders() int {
 	conns := slices.Collect(maps.Keys(r.conns))
 	r.mu.Unlock()
 	for _, c := range conns {
-		unsent := 0
-		if c.socket != nil && c.stream == nil {
-			_ = c.socket.Control(func(fd uintptr) { unsent = rawio.Unsent(fd) })
-		}
-		if unsent > 0 {
-			r.noteBehind(c)
-		}
+		r.look(c)
 		if c.behind.Load() && c.idle.Load() {
 			_ = c.Close() // or its client would keep it for the next request
 		}
@@ -128,8 +144,9 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	return err
 }
 
-// Close leaves a client that is behind in a shutdown to close first, since nothing else shows that it has read all.
+// Close leaves a client that is behind to close first, since nothing else shows that it has read all.
 func (c *connection) Close() error {
+	c.all.replies.look(c)
 	if !c.behind.Load() || c.failed.Load() {
 		return c.closeNow()
 	}
