@@ -8,7 +8,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 
 	"fernhollow.example/baton/directory"
@@ -49,6 +48,8 @@ type Controls struct {
 	Shares map[string]float64 `json:"shares,omitempty"`
 	// Ranges says which conversations those are. Earlier releases stored none.
 	Ranges map[string]portion.Portion `json:"ranges,omitempty"`
+	// Models has the model of each version with a share, which may be down. Earlier releases stored none.
+	Models map[string]string `json:"models,omitempty"`
 	// Earlier has the last serials that this value was made from, in rising order. An empty directory's is 0.
 	Earlier []int64 `json:"earlier,omitempty"`
 }
@@ -56,21 +57,6 @@ type Controls struct {
 // Cordoned reports whether some cordon covers a process.
 func (c Controls) Cordoned(host, zone string) bool {
 	return slices.ContainsFunc(c.Cordons, func(p Place) bool { return p.Has(host, zone) })
-}
-
-// SetShares replaces the shares, and moves as few conversations as it can. models has the model of each version that runs.
-func (c *Controls) SetShares(shares map[string]float64, models map[string]string) {
-	ranges := map[string]portion.Portion{}
-	for _, model := range slices.Compact(slices.Sorted(maps.Values(models))) {
-		ofModel := func(all map[string]float64) map[string]float64 {
-			own := maps.Clone(all)
-			maps.DeleteFunc(own, func(version string, _ float64) bool { return models[version] != model })
-			return own
-		}
-		before := portion.Deal(ofModel(c.Shares), c.Ranges)
-		maps.Copy(ranges, portion.Deal(ofModel(shares), before))
-	}
-	c.Shares, c.Ranges = shares, ranges
 }
 
 type stored struct {

@@ -45,7 +45,7 @@ func overwrite(t *testing.T, store *memory.Directory, value []byte) []byte {
 func TestTheFirstFormatOpens(t *testing.T) {
 	got, err := decode([]byte(`{"version":1,"serial":7,"cordons":[{"host":"a"},{"zone":"z"}],"shares":{"3f9a1c0e5b7d2468":2.5}}`))
 	must(t, err)
-	if want := (Controls{7, []Place{{Host: "a"}, {Zone: "z"}}, map[string]float64{"3f9a1c0e5b7d2468": 2.5}, nil, nil}); !reflect.DeepEqual(got, want) {
+	if want := (Controls{Serial: 7, Cordons: []Place{{Host: "a"}, {Zone: "z"}}, Shares: map[string]float64{"3f9a1c0e5b7d2468": 2.5}}); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v", got)
 	}
 	if !got.Cordoned("a", "") || !got.Cordoned("b", "z") || got.Cordoned("z", "a") || got.Cordoned("", "") {

@@ -18,13 +18,21 @@ func (c *Controls) succeed(others ...int64) {
 	c.Earlier, c.Serial = earlier[max(len(earlier)-maxEarlier, 0):], max(c.Serial+1, time.Now().UnixMilli())
 }
 
+// beganAfter reports whether the controls stem from an empty directory, whose first change came after some others' last.
+func (c Controls) beganAfter(others Controls) bool {
+	serials := append(slices.Clip(c.Earlier), c.Serial)
+	return len(serials) > 1 && serials[0] == 0 && serials[1] > others.Serial
+}
+
 // over returns what is to replace older controls: these, with the older ones' settings if they were made without them.
 func (c Controls) over(older Controls) Controls {
 	if len(c.Earlier) == 0 || older.Serial < c.Earlier[0] || slices.Contains(c.Earlier, older.Serial) {
 		return c
 	}
 	joined := c
-	joined.Shares, joined.Ranges = union(older.Shares, c.Shares), union(older.Ranges, c.Ranges)
+	joined.Shares, joined.Ranges = older.Shares, older.Ranges // and the newer shares are a change to those
+	models := union(older.Models, c.Models)
+	joined.SetShares(fit(union(older.Shares, c.Shares), c.Shares, models), models)
 	for _, place := range older.Cordons {
 		if !slices.Contains(c.Cordons, place) {
 			joined.Cordons = append(slices.Clip(joined.Cordons), place)
@@ -32,9 +40,6 @@ func (c Controls) over(older Controls) Controls {
 	}
 	if len(joined.Cordons) == len(c.Cordons) && len(joined.Shares) == len(c.Shares) {
 		return c
-	}
-	if len(c.Shares) > 0 && len(joined.Shares) > len(c.Shares) {
-		joined.Ranges = nil // they may overlap
 	}
 	joined.succeed(append(slices.Clip(older.Earlier), older.Serial)...)
 	return joined
