@@ -23,17 +23,12 @@ const tradeEvery = 400 * time.Millisecond
 func (g *Gateway) recallControls() {
 	if g.follower.File != nil {
 		view, _ := g.readView() // hostGuests reports the error
+		if g.config.URL != "" { // or it cannot tell its own files
+			g.follower.RecallMoved(g.follower.File.LoadMoved())
+		}
 		g.follower.Offer(g.follower.File.Load())
 		g.follower.Offer(view.Controls)
 	}
-}
-
-// recallMovedControls is for a directory that has started again at new addresses. With no URL, a gateway cannot tell its own files.
-func (g *Gateway) recallMovedControls() control.Controls {
-	if g.follower.File == nil || g.config.URL == "" {
-		return control.Controls{}
-	}
-	return g.follower.Offer(g.follower.File.LoadMoved())
 }
 
 func (g *Gateway) newFollower() *control.Follower {
@@ -60,9 +55,6 @@ func (g *Gateway) followControls(ctx context.Context) error {
 	cordoned, announced := false, true
 	go g.follower.Follow(n.Context(), store, func(controls control.Controls) {
 		defer setKnown()
-		if isFirst := known.Err() == nil; isFirst && controls.Serial == 0 {
-			controls = g.recallMovedControls()
-		}
 		if cordoned != g.isAt(controls.Cordoned) || !announced { // other gateways must not hand it their streams
 			cordoned = g.isAt(controls.Cordoned)
 			announced = g.publish(n.Context(), func(info *roster.Info) { info.Draining = cordoned }) == nil

@@ -97,9 +97,12 @@ func TestACordonOutlivesTheDirectoryAndEveryGateway(t *testing.T) {
 	for _, next := range []struct {
 		location, url string
 		want          bool
-	}{{"old", "http://other", true}, {"new", "http://a", true}, {"another cluster's", "http://stranger", false}} {
+	}{{"old", "http://other", true}, {"new", "http://a", true}, {"changed", "http://a", true}, {"another cluster's", "http://stranger", false}} {
 		empty := locatedDirectory{memory.New(0), next.location}
 		c.node.Directory = empty
+		if next.location == "changed" {
+			c.setCordons(control.Place{Host: "early"})
+		}
 		gateway := c.startGateway(baton.GatewayConfig{Folder: folder, URL: next.url})
 		if obeys := gateway.Pulse().Draining; obeys != next.want {
 			t.Errorf("%+v: the gateway obeys the cordon: %t", next, obeys)
@@ -182,4 +185,31 @@ func TestAMoveToACordonedHostWaits(t *testing.T) {
 	}
 	c.setCordons()
 	eventually(t, 30*time.Second, "the move ends", func() bool { return len(moved) > 0 })
+}
+
+func TestAWaitingMoveGivesWayToALaterOne(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	gateway := c.startGateway(baton.GatewayConfig{})
+	c.setCordons(control.Place{Host: "out"})
+	move := func(host string) chan error {
+		config, ended := baton.StageConfig{Node: c.node, Model: c.model, Replace: true}, make(chan error, 1)
+		config.Host = host
+		go func() {
+			stage, err := baton.StartStage(t.Context(), config)
+			if err == nil {
+				stage.Close()
+			}
+			ended <- err
+		}()
+		return ended
+	}
+	first := move("out")
+	eventually(t, 10*time.Second, "the first is listed", func() bool { return len(gateway.Holders()) == 4 })
+	second := move("good")
+	eventually(t, 20*time.Second, "both moves end", func() bool { return len(first)+len(second) == 2 })
+	must(t, <-second)
+	if err := <-first; err == nil || !strings.Contains(err.Error(), "gives way") {
+		t.Errorf("the first gives %v", err)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"time"
 
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/internal/operate/control"
 	"fernhollow.example/baton/internal/process"
@@ -143,6 +144,10 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 		if question.Topic == control.Topic {
 			return json.Marshal(censusAnswer(p, info))
 		}
+		if question.Topic == process.TopicGiveWay {
+			p.GiveWay()
+			return nil, nil
+		}
 		if question.Topic != node.TopicDrain {
 			return nil, fmt.Errorf("a stage knows nothing of %q", question.Topic)
 		}
@@ -168,7 +173,7 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	enter := func(ctx context.Context) error { return p.Claim(ctx, config.Replica, name) }
 	if config.Replace {
 		enter = func(ctx context.Context) error {
-			return p.Replace(ctx, config.Replica, name, func() error { return s.readiness.CheckForMove(p) })
+			return p.Replace(ctx, config.Replica, name, func(holder directory.Record) error { return s.readiness.CheckForMove(p, holder) })
 		}
 	}
 	if err := p.Join(ctx, enter); err != nil {

@@ -43,6 +43,11 @@ type answer struct {
 	Body  []byte `json:"body,omitempty"`
 }
 
+// RefusalError is an error that the process at an address answered with. Any other leaves open whether it runs.
+type RefusalError string
+
+func (e RefusalError) Error() string { return string(e) }
+
 // Ask puts a question to the holder that a record describes. The asker needs no name.
 func Ask(ctx context.Context, via transport.Transport, holder directory.Record, topic, argument string) ([]byte, error) {
 	body, err := ask(ctx, via, holder.Address, Question{Instance: holder.Instance, Topic: topic, Argument: argument})
@@ -76,7 +81,7 @@ func put(ctx context.Context, wire transport.Conn, question Question) ([]byte, e
 		return nil, err
 	}
 	if reply.Error != "" {
-		return nil, errors.New(reply.Error)
+		return nil, RefusalError(reply.Error)
 	}
 	return reply.Body, nil
 }

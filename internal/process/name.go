@@ -19,6 +19,9 @@ const FirstStray = 1_000_000
 // A move asks the gateways again after unusableRest, and says why it waits after unusablePatience.
 const unusableRest, unusablePatience = 100 * time.Millisecond, 3 * time.Second
 
+// TopicGiveWay tells a move that a later one waits for its turn.
+const TopicGiveWay = "give way"
+
 // description is the Meta of a process's record.
 type description struct {
 	roster.Info
@@ -61,14 +64,21 @@ func (p *Process) claimAnyFree(ctx context.Context, from int, nameOf func(number
 }
 
 // Replace takes a name and its generations from their holder, unless this process could not serve them.
-// It leaves the holder alone until usable returns nil.
-func (p *Process) Replace(ctx context.Context, number int, nameOf func(number int) string, usable func() error) error {
-	warnAt := time.Now().Add(unusablePatience)
+// It leaves the holder alone until usable returns nil. If that lasts, it gives way to a later move, and fails.
+func (p *Process) Replace(ctx context.Context, number int, nameOf func(number int) string, usable func(holder directory.Record) error) error {
 	p.naming.Store(&naming{nameOf: nameOf})
 	name := nameOf(number)
 	meta, _ := json.Marshal(description{Info: p.Info, Replacement: true}) // plain fields cannot fail
 	p.Node.Describe(meta)
+	queued, hasTurn := context.WithCancel(ctx)
+	defer hasTurn()
+	go p.askForTurn(queued, roster.Incoming(name))
+	var stuckAt, warnAt time.Time
 	return p.Node.TakeOver(ctx, name, roster.Incoming(name), func(holder directory.Record) error {
+		if hasTurn(); stuckAt.IsZero() {
+			stuckAt = time.Now().Add(unusablePatience)
+			warnAt = stuckAt
+		}
 		const advice = "start new stages and gateways beside the old ones, and then drain those"
 		theirs, _ := roster.Decode(holder)
 		switch {
@@ -81,9 +91,12 @@ func (p *Process) Replace(ctx context.Context, number int, nameOf func(number in
 		case theirs.Contradicts(p.Info):
 			return fmt.Errorf("cannot replace %s, which computes something else from the same input: drain the one that is wrong, or %s", name, settingsAdvice)
 		}
-		err := usable()
+		err := usable(holder)
 		if err == nil {
 			return nil
+		}
+		if p.turnWanted.Swap(false) && time.Now().After(stuckAt) {
+			return fmt.Errorf("cannot replace %s, and gives way to a later move: %w", name, err)
 		}
 		if time.Now().After(warnAt) {
 			warnAt = time.Now().Add(time.Minute)
@@ -93,6 +106,20 @@ func (p *Process) Replace(ctx context.Context, number int, nameOf func(number in
 		return node.ErrNotYet
 	})
 }
+
+// askForTurn tells an earlier move that this one waits for the temporary name, until ctx ends.
+func (p *Process) askForTurn(ctx context.Context, temporary string) {
+	for ticks := time.Tick(time.Second); ctx.Err() == nil; <-ticks {
+		try, cancel := context.WithTimeout(ctx, unusablePatience)
+		if earlier, err := p.Config.Directory.Lookup(try, temporary); err == nil && p.Node.Name() != temporary {
+			_, _ = node.Ask(try, p.Config.Transport, earlier, TopicGiveWay, "") // one that stays silent loses its lease
+		}
+		cancel()
+	}
+}
+
+// GiveWay answers [TopicGiveWay].
+func (p *Process) GiveWay() { p.turnWanted.Store(true) }
 
 // displaced decides what becomes of a process that finds its name taken after its lease has ended,
 // as after a pause. Unless an operator moved the name, the process is still wanted: it takes another

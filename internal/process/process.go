@@ -39,6 +39,8 @@ type Process struct {
 	Draining atomic.Bool
 	drained  atomic.Bool // in time
 	done     chan struct{}
+	// turnWanted says that a later move waits behind this one.
+	turnWanted atomic.Bool
 	// visiting ends once the process serves as a guest with no directory.
 	visiting    context.Context
 	SetVisiting func()

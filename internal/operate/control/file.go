@@ -55,8 +55,7 @@ func (f *File) Load() Controls {
 	return saved.Controls
 }
 
-// LoadMoved returns the newest controls that this gateway saved at any location. They are only for a directory that
-// has none, since it is otherwise another cluster's, or has been given newer ones.
+// LoadMoved returns the newest controls that this gateway saved at any location. See [Follower.RecallMoved].
 func (f *File) LoadMoved() (newest Controls) {
 	folder := filepath.Dir(f.path)
 	names, _ := fs.Glob(os.DirFS(folder), "controls-*.json") // the pattern is valid

@@ -22,6 +22,25 @@ type Follower struct {
 
 	mu     sync.Mutex
 	newest Controls
+	moved  Controls // until there are any others
+}
+
+// RecallMoved takes the controls that the gateway had from a directory at other addresses. They count only if the present
+// one turns out to have started empty since, as it is otherwise another cluster's, or has been given them.
+func (f *Follower) RecallMoved(moved Controls) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.moved = moved
+}
+
+// offerStored is Offer for the directory's own value.
+func (f *Follower) offerStored(found Controls) Controls {
+	f.mu.Lock()
+	if found.Serial == 0 {
+		found = f.moved
+	}
+	f.mu.Unlock()
+	return f.Offer(found)
 }
 
 // Offer obeys and saves controls if they are newer, and returns the newest.
@@ -29,7 +48,10 @@ func (f *Follower) Offer(controls Controls) Controls {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if controls.Serial > f.newest.Serial {
-		controls = controls.over(f.newest)
+		if controls.beganAfter(f.moved) {
+			controls = controls.over(f.moved)
+		}
+		controls, f.moved = controls.over(f.newest), Controls{}
 		f.Logger.Info("the cordons or shares have changed", "cordons", controls.Cordons, "shares", controls.Shares)
 		f.newest = controls
 		f.Obey(controls)
@@ -44,7 +66,7 @@ func (f *Follower) Follow(ctx context.Context, store directory.ControlStore, rea
 	for ticks := time.Tick(readEvery); ; {
 		if value, err := store.Controls(ctx); err == nil {
 			found, err := decode(value)
-			newest := f.Offer(found)
+			newest := f.offerStored(found)
 			switch {
 			case err != nil && !bytes.Equal(value, unreadable):
 				f.Logger.Error("keeping the cordons and shares that were last known", "error", err)

@@ -1,15 +1,21 @@
 package readiness
 
 import (
+	"context"
 	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/internal/operate/control"
+	"fernhollow.example/baton/internal/operate/opinion"
 	"fernhollow.example/baton/internal/process"
 )
 
-// CheckForMove returns why the stage would get none of the requests of one that it replaced, or nil.
-func (r *Probe) CheckForMove(p *process.Process) error {
+// CheckForMove returns why the stage would not get all of the requests of a holder that it replaced, or nil.
+func (r *Probe) CheckForMove(p *process.Process, holder directory.Record) error {
 	if store, ok := p.Config.Directory.(directory.ControlStore); ok {
 		controls, err := control.Read(p.Node.Context(), store)
 		if err != nil {
@@ -19,8 +25,35 @@ func (r *Probe) CheckForMove(p *process.Process) error {
 			return errors.New("its host or zone is cordoned")
 		}
 	}
-	if own, _, err := listGateways(p); err != nil || len(own) == 0 { // with no gateway, the old one has no requests either
+	own, _, err := listGateways(p)
+	if err != nil || len(own) == 0 { // with no gateway, the old one has no requests either
 		return err
 	}
-	return r.Check(p)
+	if err := r.Check(p); err != nil {
+		return err
+	}
+	var asking errgroup.Group
+	asking.SetLimit(maxHosts)
+	for _, gateway := range own {
+		asking.Go(func() error { return checkSwitch(p, gateway, holder) })
+	}
+	return asking.Wait()
+}
+
+// checkSwitch returns nil if a gateway can use the stage, or has no use for the holder either, as in another cell.
+func checkSwitch(p *process.Process, gateway, holder directory.Record) error {
+	ctx, cancel := context.WithTimeout(p.Node.Context(), askTimeout)
+	defer cancel()
+	uses := func(name string, epoch directory.Epoch) error {
+		objection, err := node.Ask(ctx, p.Config.Transport, gateway, Topic, opinion.Key(name, epoch.Number))
+		if len(objection) > 0 {
+			return fmt.Errorf("%s cannot use the stage: %w", gateway.Name, node.RefusalError(objection))
+		}
+		return err
+	}
+	err := uses(holder.Name, holder.Epoch)
+	if _, answered := errors.AsType[node.RefusalError](err); answered {
+		return nil
+	}
+	return uses(p.Node.Name(), p.Node.Epoch())
 }

@@ -29,6 +29,7 @@ func startGuest(t *testing.T, name string, answer error) (*process.Process, dire
 	t.Helper()
 	p := new(process.Process)
 	p.Config.Transport = tcp.New(tcp.Config{})
+	p.Config.Directory = memory.New(time.Minute)
 	var err error
 	p.Node, err = node.New(node.Config{
 		Directory: memory.New(time.Minute), Transport: p.Config.Transport, Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
