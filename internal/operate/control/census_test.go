@@ -36,7 +36,7 @@ func TestASilentProcessIsExpectedBeyondItsLeaseUntilItHasEnded(t *testing.T) {
 		t.Error("a paused host has no work")
 	}
 	if must(t, paused.Close()); !isDone() {
-		t.Errorf("a process that has ended is waited for: %v", census.Silent)
+		t.Error("a process that has ended is waited for")
 	}
 }
 
