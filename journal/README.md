@@ -154,6 +154,8 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [The goals, and what was measured](last-measurements.md)
 - [What the missed goals are made of](tracing-the-misses.md)
 - [The last run of the cases](last-cases.md)
+- [What became of the bugs of 95bd87c2](bugs-of-95bd87c2.md)
+- [The tests that their fixes changed](checking-changed-tests-2.md)
 
 ## The code and the manual
 
