@@ -13,7 +13,7 @@ Model testers numbered the bugs that they found in the release, worst first. Eac
 | 8.12 | Empty and old disks | Fixed and checked, with one more shape. No fix was found for a snapshot that lists no running gateway. Nobody has yet tried to refute that argument |
 | 9.1, 9.3 | Results, and late steps | Fixed. 9.1 is checked. A halt with no peer is open |
 | 9.2 | Dead links, and notes | Dead links are fixed and checked. Notes were not reached |
-| 9.4 | A late gateway | Fixed for a flood. See below for the shortage of CPU |
+| 9.4 | A late gateway | Fixed for a flood. The script for a shortage of CPU got no valid run |
 | 9.5, 11.2 | Healed cuts, and cut-off gateways | Fixed, unchecked |
 | 9.6, 9.10, 9.12 | Cut zones, splits, convictions | Shrunk. What is left is open |
 | 9.7 to 9.9 | Searches, retries, restored directories | Fixed, and checked in part |
