@@ -94,11 +94,8 @@ func (d *Directory) Report(ctx context.Context, report directory.Report) error {
 }
 
 func (d *Directory) tryReport(ctx context.Context, era *era, report directory.Report) (done bool, err error) {
-	reply, err := d.pool.txn(ctx, txn.If().Then(txn.Get(d.keys.roll()), txn.Get(d.keys.closed()), txn.Get(d.keys.doubt())))
+	reply, err := d.pool.txn(ctx, txn.If().Then(txn.Get(d.keys.roll()), txn.Get(d.keys.closed())))
 	if err != nil {
-		return false, err
-	}
-	if tried, err := d.answerDoubt(ctx, txn.One(reply, 2), report.Done, false); tried || err != nil {
 		return false, err
 	}
 	stored, closed := txn.One(reply, 0), txn.One(reply, 1) != nil

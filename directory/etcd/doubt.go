@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -37,7 +38,41 @@ func (d *Directory) speakFor(juror uint64, held *lease) {
 	}
 }
 
-// ownJurors returns those, and whether the lease of any runs.
+// progress is a revision that an incarnation has reached while it was not in doubt. So on sound disks, every later doubt has a higher one.
+type progress struct {
+	incarnation uint64
+	revision    int64
+}
+
+const progressFormat = "%016x %016x"
+
+// Note says how far this client has seen the directory get, for a juror to keep on its disk. It is "" or of one length.
+func (d *Directory) Note() string {
+	if seen := d.progress.Load(); seen != nil {
+		return fmt.Sprintf(progressFormat, seen.incarnation, seen.revision)
+	}
+	return ""
+}
+
+// folder is what a juror's disk tells of other jurors.
+type folder struct {
+	exited []uint64
+	seen   map[uint64]int64 // the highest revision, by incarnation
+}
+
+// Recall has this client answer doubts for the jurors that have exited too, and go by their notes. A juror calls it even if it has none.
+func (d *Directory) Recall(exited []uint64, notes []string) {
+	f := &folder{exited: slices.Clone(exited), seen: map[uint64]int64{}}
+	for _, note := range notes {
+		var p progress
+		if _, err := fmt.Sscanf(note, progressFormat, &p.incarnation, &p.revision); err == nil {
+			f.seen[p.incarnation] = max(f.seen[p.incarnation], p.revision)
+		}
+	}
+	d.folder.Store(f)
+}
+
+// ownJurors returns those that the client speaks for, and whether the lease of any runs.
 func (d *Directory) ownJurors() (ids []uint64, leased bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -47,17 +82,31 @@ func (d *Directory) ownJurors() (ids []uint64, leased bool) {
 	return ids, leased
 }
 
-// answerDoubt tries to store that some jurors are done, if a doubt awaits any. The caller must then read it again.
-func (d *Directory) answerDoubt(ctx context.Context, stored *mvccpb.KeyValue, jurors []uint64, leased bool) (tried bool, err error) {
+// answerDoubt tries to store what this client's jurors can add to a doubt, if anything. The caller must then read it again.
+func (d *Directory) answerDoubt(ctx context.Context, present *era, stored *mvccpb.KeyValue) (tried bool, err error) {
 	doubt, err := decodeDoubt(stored)
-	if err != nil || !doubt.Hear(jurors) {
+	if stored == nil || err != nil {
 		return false, err
 	}
+	jurors, leased := d.ownJurors()
+	news, mayHaveSlept := doubt.Hear(jurors), !leased
+	if f := d.folder.Load(); f != nil {
+		if seen := f.seen[present.Incarnation]; stored.CreateRevision <= seen {
+			return true, d.endOldCopy(ctx, present, stored.CreateRevision, seen)
+		}
+		if doubt.Hear(f.exited) || len(doubt.Listed) == 0 {
+			news, mayHaveSlept = true, false
+		}
+	}
+	if !news {
+		return false, nil
+	}
 	change := txn.Put(d.keys.doubt(), encode(doubt))
-	if doubt.Settled(leased) {
+	if doubt.Settled(mayHaveSlept) {
 		change = txn.Delete(d.keys.doubt())
 	}
-	_, err = d.pool.txn(ctx, txn.If(txn.WrittenAt(d.keys.doubt(), stored.ModRevision), txn.Equals(d.keys.doubt(), stored.Value)).Then(change))
+	unchanged := txn.If(d.during(present), txn.WrittenAt(d.keys.doubt(), stored.ModRevision))
+	_, err = d.pool.txn(ctx, unchanged.Then(change))
 	return true, err
 }
 

@@ -127,6 +127,48 @@ func TestARestartOfEverythingNeedsNoCommand(t *testing.T) {
 	b.awaitName(b.juror(etcd.Config{}, "b", folder), "b")
 }
 
+func TestHalfOfTheGatewaysReturnFromALossOfPower(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	folder := t.TempDir()
+	first, second := b.juror(etcd.Config{}, "a", folder), b.juror(etcd.Config{}, "b", t.TempDir())
+	b.awaitJuries(2)
+	b.restart(func() { first.kill(); second.kill() })
+	b.awaitName(b.juror(etcd.Config{}, "a", folder), "a")
+}
+
+func TestAGatewaysFolderShowsThatASnapshotIsOld(t *testing.T) {
+	t.Parallel()
+	for name, leaves := range map[string]bool{"that lists no gateway": true, "that lists one that has exited": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newBed(t, 1)
+			path, folder := b.proxy(b.members[0].ClientAddress), t.TempDir()
+			far := etcd.Config{Endpoints: []string{path.address}}
+			first := b.juror(far, "first", folder)
+			if leaves {
+				first.Leave(t.Context())
+			}
+			var restore func()
+			b.restart(func() { first.kill(); restore = b.snapshotDisk(b.members[0]) })
+			holder := b.juror(far, "a", folder)
+			b.awaitName(holder, "a")
+			b.awaitJuries(1)
+
+			mend := path.cut()
+			b.restart(restore)
+			if b.node(etcd.Config{}, "a", nil).Name() == "a" || b.juror(etcd.Config{}, "a", folder).Name() == "a" {
+				t.Fatal("the name has two holders")
+			}
+			mend()
+			b.awaitName(b.juror(etcd.Config{}, "b", ""), "b")
+			if holder.Name() != "a" || holder.machine.instances.Load() > 1 {
+				t.Error("the holder has lost its name")
+			}
+		})
+	}
+}
+
 func TestAWatchShowsNoHolderOfAnOldCopy(t *testing.T) {
 	t.Parallel()
 	b := newBed(t, 1)
@@ -155,7 +197,7 @@ func TestAWatchShowsNoHolderOfAnOldCopy(t *testing.T) {
 	}
 }
 
-// Such a snapshot is byte for byte a cluster that was shut down, and it lists nobody to ask.
+// Such a snapshot is byte for byte a cluster that was shut down, and the new gateway knows no better.
 func TestKnownASnapshotWithNoGatewayGrantsAHeldName(t *testing.T) {
 	t.Parallel()
 	b := newBed(t, 1)

@@ -85,13 +85,20 @@ func (d *Directory) tryEnter(ctx context.Context, lease time.Duration) (_ *era, 
 		_, err := d.pool.txn(ctx, txn.If(txn.WrittenAt(d.keys.quiet(), found.quiet.ModRevision)).Then(d.putQuiet(lease)))
 		return nil, found, err
 	}
-	jurors, leased := d.ownJurors()
-	if tried, err := d.answerDoubt(ctx, found.doubt, jurors, leased); tried || err != nil {
+	if tried, err := d.answerDoubt(ctx, present, found.doubt); tried || err != nil {
 		return nil, found, err
 	}
-	present.reached.Store(reply.Header.Revision)
+	d.noteReached(present, reply.Header.Revision, found.doubt != nil)
 	d.era.Store(present)
 	return present, found, nil
+}
+
+// noteReached takes the revision of a read within an era.
+func (d *Directory) noteReached(present *era, revision int64, inDoubt bool) {
+	present.reached.Store(revision)
+	if !inDoubt {
+		d.progress.Store(&progress{present.Incarnation, revision})
+	}
 }
 
 // enterOpen is enter, but waits until the quiet time is over.

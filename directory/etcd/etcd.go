@@ -64,6 +64,8 @@ type Directory struct {
 	flushLog func()
 	pool     *pool
 	era      atomic.Pointer[era] // nil until the first claim or pulse
+	progress atomic.Pointer[progress]
+	folder   atomic.Pointer[folder] // nil until Recall
 	closed   context.Context
 	close    context.CancelFunc
 

@@ -241,9 +241,12 @@ func probeTimeout(latency time.Duration) time.Duration {
 func (w *watch) probe(ctx context.Context, member *endpoint, stream pb.Watch_WatchClient, listing *pb.TxnResponse, reached *atomic.Int64, latency time.Duration) error {
 	keys, format := w.dir.keys, txn.One(listing, 1).GetValue()
 	target, since := listing.Header.Revision, time.Now()
-	reads, membersReap := []txn.Op{txn.Get(keys.format())}, w.dir.membersReap()
+	reads, membersReap, mayDoubt := []txn.Op{txn.Get(keys.format())}, w.dir.membersReap(), w.dir.pool.embedded.Load()
 	if membersReap {
 		reads = append(reads, txn.Get(keys.pulse()), txn.Get(keys.probe()))
+	}
+	if mayDoubt {
+		reads = append(reads, txn.Get(keys.doubt()))
 	}
 	var written int64
 	for sleep(ctx, relay.UntilNext(pulseInterval, pulseOffset)) {
@@ -269,7 +272,7 @@ func (w *watch) probe(ctx context.Context, member *endpoint, stream pb.Watch_Wat
 			return errors.New("the stream has stopped")
 		}
 		if known := w.dir.era.Load(); known != nil && bytes.Equal(known.format, format) {
-			known.reached.Store(reply.Header.Revision)
+			w.dir.noteReached(known, reply.Header.Revision, mayDoubt && txn.One(reply, len(reads)-1) != nil)
 		}
 		progress := &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}
 		if err := stream.Send(&pb.WatchRequest{RequestUnion: progress}); err != nil {

@@ -28,6 +28,8 @@ type home interface {
 	SharesCluster(location string, incarnation uint64) bool
 	MayReplace(ctx context.Context, location string) bool
 	Follow(ctx context.Context, location string) error
+	Note() string
+	Recall(exited []uint64, notes []string)
 }
 
 // homeOf returns nil for a directory that is none, and wraps none.

@@ -50,24 +50,45 @@ func (n *Node) tellDirectory(call func() error) {
 // followExits keeps the lock until the node has stopped, after which it vouches for nothing.
 // Nothing waits for it, since the disk may hang. With no lock, nobody can prove this juror's exit, which is safe.
 func (n *Node) followExits() {
-	juror, id := n.config.Juror, n.court.Juror().ID
-	if id == 0 || juror.Folder == "" {
+	if n.court.Juror().ID == 0 {
 		return
 	}
-	lock, err := lifelock.Take(juror.Folder, juror.Host, id)
-	if err != nil {
-		n.config.Logger.Warn("cannot lock a file in the gateway's folder, so names may stay reserved after a restart", "error", err)
+	lock := n.lockFolder()
+	if lock == nil {
+		if n.home != nil {
+			n.home.Recall(nil, nil)
+		}
 		return
 	}
 	defer lock.Close()
 	lease := n.config.Directory.(directory.Clerk).LeaseLength()
 	for first := true; first || n.sleep(n.ctx, exitsEvery); first = false {
-		waits := false
-		if n.Inspect(func(clock.Time) { waits = n.court.Waits() }); first || waits {
-			exited := lock.Exited()
-			n.Do(func(now clock.Time) { n.court.NoteExits(exited, lease, now) })
+		if n.home != nil {
+			_ = lock.Note(n.home.Note()) // the next round tries again
 		}
+		waits := false
+		if n.Inspect(func(clock.Time) { waits = n.court.Waits() }); !first && !waits {
+			continue
+		}
+		exited := lock.Exited() // before the notes, which are then their last
+		if n.home != nil {
+			n.home.Recall(exited, lock.Notes())
+		}
+		n.Do(func(now clock.Time) { n.court.NoteExits(exited, lease, now) })
 	}
+}
+
+// lockFolder returns nil if the juror has no folder that it can use.
+func (n *Node) lockFolder() *lifelock.Lock {
+	juror := n.config.Juror
+	if juror.Folder == "" {
+		return nil
+	}
+	lock, err := lifelock.Take(juror.Folder, juror.Host, n.court.Juror().ID)
+	if err != nil {
+		n.config.Logger.Warn("cannot lock a file in the gateway's folder, so names may stay reserved after a restart", "error", err)
+	}
+	return lock
 }
 
 // Watch is [directory.Directory.Watch], but calls apply under the lock, and keeps the holders that live on

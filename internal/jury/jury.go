@@ -22,8 +22,9 @@
 //
 // The model has no old disks, so the tests of package etcd check this one:
 //
-//  9. A directory that has resumed from its disks is in doubt, until most jurors that it lists have seen nothing newer, or
-//     have exited. Meanwhile it is closed, and its renewals revive no lapsed lease. Whoever has seen more makes it forget all.
+//  9. A directory that has resumed from its disks is in doubt, until half of the jurors that it lists have seen nothing
+//     newer or, if it lists none, until any juror has not. For one that has exited, a note on its disk says what it saw.
+//     Meanwhile it is closed, and its renewals revive no lapsed lease. Whoever knows of more makes it forget all.
 //
 // journal/jury.md has the reasons, and the alternatives that lost.
 package jury

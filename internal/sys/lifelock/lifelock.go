@@ -62,6 +62,23 @@ func (l *Lock) Exited() (ids []uint64) {
 	return ids
 }
 
+// Note puts a text into the file, over the last one, which must be no longer. A loss of power may leave an earlier one.
+func (l *Lock) Note(text string) error {
+	_, err := l.file.WriteAt([]byte(text), 0)
+	return err
+}
+
+// Notes returns those of all processes that have had a lock in this folder, whether or not they have ended.
+func (l *Lock) Notes() (notes []string) {
+	files, _ := os.ReadDir(l.folder) // what cannot be read tells nothing
+	for _, file := range files {
+		if text, _ := os.ReadFile(filepath.Join(l.folder, file.Name())); len(text) > 0 {
+			notes = append(notes, string(text))
+		}
+	}
+	return notes
+}
+
 func isUnlocked(path string) bool {
 	file, err := os.Open(path)
 	if err != nil {

@@ -23,6 +23,7 @@ type Doubt struct {
 	// ID is random, and keeps this doubt's guests apart from any that the disks have forgotten.
 	ID uint64 `json:"id"`
 	// Listed are the jurors on the disks. Those that are Done have seen nothing newer, or have exited.
+	// If none is listed, any juror may answer.
 	Listed []uint64 `json:"listed"`
 	Done   []uint64 `json:"done"`
 }
@@ -37,14 +38,14 @@ func (d *Doubt) Hear(jurors []uint64) (news bool) {
 	return news
 }
 
-// Settled reports whether most jurors are done. Half will do if one of them has a running lease, as half a jury
-// frees a name. Without that, they may all have slept since the disks were copied.
-func (d *Doubt) Settled(leased bool) bool {
-	return 2*len(d.Done) > len(d.Listed) || leased && 2*len(d.Done) == len(d.Listed)
+// Settled reports whether most jurors are done, or there are none. Half will do, as half a jury frees a name,
+// unless they may all have slept since the disks were copied.
+func (d *Doubt) Settled(mayHaveSlept bool) bool {
+	return len(d.Listed) == 0 || 2*len(d.Done) > len(d.Listed) || !mayHaveSlept && 2*len(d.Done) == len(d.Listed)
 }
 
-// raiseDoubt writes nothing if there is no juror to ask. A doubt that is still open asks the same ones again.
-func raiseDoubt(prefix string, keys []*mvccpb.KeyValue) []txn.Op {
+// raiseDoubt lists the jurors among the keys. A doubt that is still open asks the same ones again.
+func raiseDoubt(prefix string, keys []*mvccpb.KeyValue) txn.Op {
 	doubt := Doubt{ID: rand.Uint64() | 1}
 	for _, kv := range keys {
 		var open Doubt
@@ -61,10 +62,7 @@ func raiseDoubt(prefix string, keys []*mvccpb.KeyValue) []txn.Op {
 			doubt.Listed = append(doubt.Listed, id)
 		}
 	}
-	if len(doubt.Listed) == 0 {
-		return nil
-	}
 	doubt.Listed = slices.Compact(slices.Sorted(slices.Values(doubt.Listed))) // a gateway may have two names
 	value, _ := json.Marshal(doubt)                                           // plain fields cannot fail
-	return []txn.Op{txn.Put(DoubtKey(prefix), value)}
+	return txn.Put(DoubtKey(prefix), value)
 }

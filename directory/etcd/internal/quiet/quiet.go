@@ -32,8 +32,7 @@ func Begin(keys []*mvccpb.KeyValue, revision int64) *pb.TxnRequest {
 		begin := txn.If(txn.Missing(Key(prefix))).Then(txn.Put(Key(prefix), []byte("0s")))
 		// Whoever else changes the format has done the same, or has begun a new incarnation.
 		unchanged := txn.If(txn.Equals(format.Key(prefix), kv.Value))
-		resume := append(raiseDoubt(prefix, keys), txn.Put(format.Key(prefix), lifted), txn.Nest(begin))
-		changes = append(changes, txn.Nest(unchanged.Then(resume...)))
+		changes = append(changes, txn.Nest(unchanged.Then(raiseDoubt(prefix, keys), txn.Put(format.Key(prefix), lifted), txn.Nest(begin))))
 	}
 	return txn.If().Then(changes...)
 }
