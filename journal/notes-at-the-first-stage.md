@@ -32,4 +32,4 @@ Exact models and requests without notes pay nothing. Other requests cost one mor
 
 ## What is left
 
-If the first stage, the last stage and the old stream are all lost before either stage is replaced, no survivor has the notes. The heir's tokens then stand. If they differ, the stages between compute that other history.
+If the first stage, the last stage and the old stream are all lost before either stage is replaced, no survivor has the notes. The heir's tokens then stand. If they differ, the stages between compute that other history. So [every stage now keeps them](bugs/inexact-resume-redoes-middle-stage.md).

@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"slices"
-
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/model"
@@ -11,13 +9,16 @@ import (
 // This file has the notes that go round with an inexact model's tokens.
 //
 // A rebuilt last stage may give another token than it first gave. The first must stand, since the other stages have
-// stepped on it, and no rebuild can give its note. So the first stage keeps each token's note, and gives it to a resume.
+// stepped on it, and no rebuild can give its note. Any one stage may be all that survives, so each keeps the notes, and gives them to a resume.
 
-// maxNotes keeps a [Notes] within the size of a message.
-const maxNotes = 256
+// maxNotesBytes is the most in a [Notes], so that streams take short turns on a link.
+const maxNotesBytes = 32 << 10
 
-// KeepsNotes reports whether a stage has the notes of the tokens that it reads.
-func KeepsNotes(spec model.Spec, stage int) bool { return spec.Inexact && stage == 0 }
+// KeepsNotes reports whether stages have the notes of the tokens that they have stepped on.
+func KeepsNotes(spec model.Spec) bool { return spec.Inexact }
+
+// SiftsNotes reports whether a stage keeps only the notes of tokens that it has not given itself.
+func SiftsNotes(spec model.Spec, stage int) bool { return stage > 0 && stage == spec.Stages-1 }
 
 // Note is what the last stage returned with a token.
 type Note struct {
@@ -56,11 +57,13 @@ func (l NoteLog) Bytes() (bytes int64) {
 	return bytes
 }
 
-// Notes carries a part of a [NoteLog], from an owner to a binding of the first stage or back.
+// Notes carries a part of a [NoteLog], from an owner to a current binding or back.
 type Notes struct {
 	Ref
 	From  int
 	Notes NoteLog
+	// More means that the binding will send those that follow. The resume waits for them.
+	More bool
 }
 
 func (*Notes) kind() uint8 { return kindNotes }
@@ -68,12 +71,11 @@ func (m *Notes) fields(c *codec.Codec) {
 	m.Ref.fields(c)
 	c.Count(&m.From)
 	m.Notes.fields(c)
+	c.Bool(&m.More)
 }
 
-// SendNotes sends a log from an index on.
-func (c *Coder) SendNotes(s *link.Session, binding uint64, log NoteLog, from int) {
-	for part := range slices.Chunk(log[from:], maxNotes) {
-		c.Send(s, &Notes{Ref: Ref{Binding: binding}, From: from, Notes: part})
-		from += len(part)
-	}
+// RoomForNotes is how many notes of at most some size the next [Notes] on a link should have. At 0 it should wait.
+func RoomForNotes(s *link.Session, noteBytes int) int {
+	size := NoteOverhead + noteBytes
+	return (min(s.Room(), maxNotesBytes) + size - 1) / size
 }

@@ -50,7 +50,7 @@ func NoteCopies(spec model.Spec, stage int) (copies int64) {
 	if stage == spec.Stages-1 {
 		copies++
 	}
-	if KeepsNotes(spec, stage) {
+	if KeepsNotes(spec) && !SiftsNotes(spec, stage) {
 		copies++
 	}
 	return copies

@@ -81,13 +81,14 @@ type Binding struct {
 	// announcedAt is the history's length when cursors began to name this spare, or 0.
 	announcedAt int
 
+	notes noteFeed
+
 	seal   wire.Seal // the last one sent
 	sealed *wire.Sealed
 	// paused is what it had read when it became current with no source. It stands in for a seal.
 	paused *wire.Mark
 
 	feed       flow.Feed // at the first stage
-	notesSent  int       // likewise
 	flow.Place           // among those that wait for a congested link
 }
 
@@ -206,7 +207,7 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	b.serial, b.securedAt = b.id, now
 	m.Binding, m.Generation, m.Term, m.Source = b.id, g.id, p.permit.term, g.upstream(stage)
 	m.Stage, m.Sampling, m.Tag, m.Born, m.Tier = stage, g.sampling, g.tag, g.born, g.tier
-	if stage == len(g.slots)-1 || wire.KeepsNotes(o.config.Spec, stage) {
+	if stage == len(g.slots)-1 || wire.KeepsNotes(o.config.Spec) {
 		m.NoteBytes = g.noteBytes
 	}
 	m.Resumes, m.Seen, m.AcceptedAt, m.HasCursor = g.acceptedAt != 0, g.seen, g.acceptedAt, g.hasCursor

@@ -153,11 +153,11 @@ type Generation struct {
 
 	refills []*Binding   // see refills.go
 	notes   wire.NoteLog // of an inexact model; see notes.go
-	noted   int          // the end of those whose tokens it has emitted
 	seeking []bool       // by stage, from a resume until its first token; see seeking.go
 	asking  bool         // see Asking
 	// followed is the tokens that stages have had beyond the history, in an earlier generation. See [Generation.follow].
-	followed []model.Token
+	followed    []model.Token
+	comingNotes map[noteKey]string // theirs
 	// preempted means that a holder has asked for that on this route, and preemptedAs is the id that it had until it obeyed.
 	preempted   bool
 	preemptedAs uint64

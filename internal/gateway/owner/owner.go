@@ -98,6 +98,7 @@ type Owner struct {
 	lastID      uint64
 	questions   []wire.Question // room for Locate
 
+	lackingNotes    flow.Waiting[*noteFeed]
 	stallsCheckedAt clock.Time
 	withholds       bool // see Withhold
 }
@@ -191,7 +192,7 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Reused:
 		o.with(m.Binding, func(b *Binding) { o.takeReused(b, m, now) })
 	case *wire.Notes:
-		o.with(m.Binding, func(b *Binding) { b.generation.takeNotes(m) })
+		o.with(m.Binding, func(b *Binding) { o.takeNotes(b, m) })
 	case *wire.InCall:
 		o.with(m.Binding, func(b *Binding) { b.call, b.unannounced = *m, false })
 	case *wire.Yielded:
@@ -226,6 +227,7 @@ func (o *Owner) with(id uint64, apply func(*Binding)) {
 // Tick does what has come due. Call it after every event, at Deadline, and often while there are generations.
 func (o *Owner) Tick(now clock.Time) {
 	o.congested.Retry(o.pump, func(b *Binding) int { return b.feed.Next() })
+	o.lackingNotes.Retry(o.sendEarlierNotes, func(f *noteFeed) int { return -f.unsent }) // second, so that no rebuild waits for them
 	if len(o.revoked) > 0 {
 		o.evictFenced(now)
 	}

@@ -137,6 +137,7 @@ func (o *Owner) startRunning(b *Binding, now clock.Time) {
 	p := b.peer
 	p.running++
 	o.noteMaker(b)
+	o.offerNotes(b)
 	p.fieldBytes += len(b.generation.sampling.Fields)
 	if p.running == 1 && p.link != nil && p.link.Greeted() {
 		o.grant(p, now)

@@ -136,6 +136,9 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	if g.in.Cursor < g.left.passed && order.Resume > g.left.passed { // see readable
 		o.pumpReaders(g)
 	}
+	if old.notes.awaited > 0 { // see awaitsNote
+		o.pump(g.slots[0].current)
+	}
 
 	if stage == len(g.slots)-1 {
 		o.readLastStage(g)

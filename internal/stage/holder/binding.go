@@ -95,6 +95,7 @@ type tenure struct {
 	consumed  wire.Mark  // what the log must match; zero once it has
 	sealing   *wire.Seal // waits for the cursor
 	undecided []wire.Key // see startFromStore
+	owedNotes wire.Span  // see returnNotes
 	reusable  int        // the most positions that it may take from the store
 
 	caughtUp  bool // a copying spare has had all that its source had

@@ -107,12 +107,14 @@ func (h *Holder) keepCopy(b *binding, keys []wire.Key, lasts time.Duration, now 
 		}
 		h.forgetOtherInput(keys[number], c.InSum)
 		h.forgetDoubted(b, keys[number], (number+1)*size)
+		h.forgetUnnoted(b, keys[number], number)
 		if named := h.store.Named(keys[number]); named != nil {
 			h.store.Name(named, keys[number], now+lasts)
 		} else if c.Expires() == 0 {
 			c.Number = number
 			h.store.Name(c, keys[number], now+lasts)
 			h.stamp(c, b.makers, b.doubts.Below((number+1)*size))
+			h.saveNotes(b, c)
 		}
 	}
 }
@@ -140,6 +142,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, lasts time.Duration, now cloc
 		end := (number + 1) * size
 		h.forgetOtherInput(key, b.inSums.at[end])
 		h.forgetDoubted(b, key, end)
+		h.forgetUnnoted(b, key, number)
 		if c := h.store.Find(key, now); c != nil {
 			h.store.Name(c, key, now+lasts)
 			h.store.Release(c, false)
@@ -149,6 +152,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, lasts time.Duration, now cloc
 			c.InSum, s.chunks[number], s.end = b.inSums.at[end], c, max(s.end, end)
 			h.store.Name(c, key, now+lasts)
 			h.stamp(c, b.makers, b.doubts.Below(end))
+			h.saveNotes(b, c)
 		}
 	}
 	if s.end > 0 {

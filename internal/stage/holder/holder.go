@@ -114,6 +114,9 @@ type Holder struct {
 	refilling []*binding // whose readers need forgotten outputs
 	refills   uint64     // how many there have been
 
+	owingNotes []*binding // to their resumes
+	savedNotes savedNotes
+
 	draining, halting   bool
 	expected            expected
 	drainWatch          drainWatch
@@ -159,6 +162,7 @@ func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 		copyWindows: map[*link.Session]*copyWindow{}, unheard: map[*link.Session]clock.Time{},
 		reports: newReports(), memory: memory{wanted: config.Memory, largest: config.Memory}, expected: expected{},
 	}
+	h.savedNotes.byChunk = map[*store.Chunk]*chunkNotes{}
 	h.inputPool, h.logPool = blocks.NewPool(h.inBytes), blocks.NewPool(h.outBytes)
 	h.store = store.New(store.Config{
 		ChunkBytes: h.chunkPositions * h.copyBytes, Disk: config.Disk, DiskBytes: diskPerMemory * config.Memory, Changed: h.storeChanged,
@@ -236,7 +240,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Secured:
 		h.with(m.Source, func(b *binding) { h.takeSecured(b, m) })
 	case *wire.Notes:
-		h.with(m.Binding, func(b *binding) { b.takeInputNotes(m.From, m.Notes) })
+		h.with(m.Binding, func(b *binding) { h.takeNotes(b, m) })
 	case *wire.Flushed:
 		h.with(m.Binding, func(b *binding) { b.takeFlushed(m, now) })
 	case *wire.Unsubscribe:
@@ -329,6 +333,7 @@ func (h *Holder) Tick(now clock.Time) {
 	h.tickedAt = now
 	h.releaseDue(now)
 	h.congested.Retry(h.pump, (*binding).sent)
+	h.returnNotes()
 	h.sendDueReports(now)
 	h.askForCheck(now)
 	if now-h.checkedAt >= checkEvery {
@@ -340,6 +345,7 @@ func (h *Holder) Tick(now clock.Time) {
 		h.offerRemnants(now)
 		h.giveUpOnSlowReads(now)
 		h.retrySaves()
+		h.countSavedNotes()
 		h.applyLimit()
 		h.reload(now)
 	}

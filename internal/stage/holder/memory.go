@@ -78,7 +78,9 @@ func (h *Holder) capacity() int64 { return capacityOf(h.config.Memory) }
 // overflow is what the store takes of the capacity.
 func (h *Holder) overflow() int64 { return max(h.store.Memory()-h.buffers()/2, 0) }
 
-func (h *Holder) free() int64 { return h.capacity() - h.memory.claimed - h.overflow() }
+func (h *Holder) free() int64 {
+	return h.capacity() - h.memory.claimed - h.overflow() - h.savedNotes.bytes
+}
 
 // committed is the memory that no new work can have: what running generations above batch work are expected
 // to grow to, and the results that are kept.

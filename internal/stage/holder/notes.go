@@ -10,7 +10,7 @@ import (
 
 // This file has the bytes that the last stage returns with its tokens. They lie beside the log, so that
 // a request without them pays nothing, and travel in the same message as their tokens, so that neither
-// can arrive alone. They are never stored: only positions that yield no token come from another request.
+// can arrive alone. Those of a preempted stream stay beside its chunks: see savednotes.go.
 
 // maxNotesPerCopy keeps a copy within the size of a message.
 const maxNotesPerCopy = 256
@@ -26,13 +26,6 @@ func (h *Holder) keepNotes(b *binding, from int, notes []string) {
 		b.notes = append(b.notes, make([]string, missing)...)
 		b.extraBytes += int64(missing*wire.NoteOverhead + len(note) - len(b.notes[index]))
 		b.notes[index] = note
-	}
-}
-
-// takeInputNotes keeps the notes of tokens that the first stage reads.
-func (b *binding) takeInputNotes(from int, notes wire.NoteLog) {
-	if from+len(notes) <= b.positions {
-		b.extraBytes += b.inNotes.Put(from, notes...)
 	}
 }
 

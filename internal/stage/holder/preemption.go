@@ -142,7 +142,11 @@ func (h *Holder) makeWay(b *binding, bytes int64, now clock.Time) bool {
 	}
 	lacking := shortfall{seniority: b.seniority(), bytes: bytes - h.free() - h.ownChunkBytes(b), waited: b.waited(now)}
 	lacking.holdsUpSource = h.config.Stage > 0 && b.in.Cursor > b.computed()
-	victims := chooseVictims(lacking, h.occupants(b, now))
+	occupants := h.occupants(b, now)
+	if !b.isBatch() && h.dropSavedNotes(wire.Batch) || totalBytes(occupants)+h.remnants.bytes < lacking.bytes && h.dropSavedNotes(b.tier) {
+		return true
+	}
+	victims := chooseVictims(lacking, occupants)
 	for _, victim := range victims {
 		h.preempt(victim.binding, b.born, now)
 	}

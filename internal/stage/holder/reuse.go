@@ -175,7 +175,7 @@ func (h *Holder) takeOver(b *binding, m *wire.Bind, blanked int, named bool, now
 // noteInherited tells the owner and the record what a binding has taken over.
 func (h *Holder) noteInherited(b *binding, m wire.Reused, now clock.Time) {
 	if b.role == wire.Current {
-		h.coder.SendNotes(b.owner.link, b.id, b.inNotes, min(b.known-b.prompt, len(b.inNotes)))
+		h.startReturningNotes(b)
 	}
 	h.noteReuse(b, &m, now)
 	if h.config.Audit != nil {

@@ -69,7 +69,7 @@ func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Ti
 		if c == nil {
 			break
 		}
-		if b.role == wire.Copying && !h.followSave(b, c) || !h.trusts(b, c) {
+		if b.role == wire.Copying && !h.followSave(b, c) || !h.trusts(b, c) || !h.restoreNotes(b, c) {
 			h.store.Release(c, false)
 			break
 		}
@@ -77,6 +77,9 @@ func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Ti
 		b.stored = append(b.stored, c)
 		b.addMakers(c.Makers...)
 		b.doubts = b.doubts.With(c.Doubts)
+	}
+	if b.notes != nil {
+		h.countSavedNotes()
 	}
 	b.makers = h.withoutParted(b.makers)
 	length := len(b.stored) * h.chunkPositions

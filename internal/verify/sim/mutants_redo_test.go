@@ -56,8 +56,8 @@ var redoMutants = []policyMutant{
 	{"introductions of guests", "TestAResumeAsksTheGuestOfAnotherGateway", []patch{
 		{"wire/introductions.go", " || Ungranted(epoch)", ""},
 	}},
-	{"notes at the first stage", "TestAResumeOfAnInexactModelWithNotesRedoesNoStep", []patch{
-		{"wire/notes.go", "spec.Inexact && stage == 0", "false"},
+	{"notes at the stages", "TestAResumeOfAnInexactModelWithNotesRedoesNoStep", []patch{
+		{"wire/notes.go", "return spec.Inexact }", "return false }"},
 	}},
 	{"word that an owner has relaunched", "TestADrainHandsOnWhatAWokenGatewayHasLeft", []patch{
 		{"stage/holder/absence.go", "m.Relaunched && ", "false && "},
