@@ -31,16 +31,22 @@ func play(t *testing.T, name string) error {
 	return nil
 }
 
-func TestKnownInexactResumeRedoesMiddleStage(t *testing.T) {
-	known.Fails(t, "inexact-resume-redoes-middle-stage", play(t, "inexact-resume-redoes-middle-stage"))
+func TestInexactResumeRedoesMiddleStage(t *testing.T) {
+	if err := play(t, "inexact-resume-redoes-middle-stage"); err != nil {
+		t.Fatal(err)
+	}
 }
 
-func TestKnownNotesFloodHeirsLink(t *testing.T) {
-	known.Fails(t, "notes-flood-heirs-link", play(t, "notes-flood-heirs-link"))
+func TestNotesFloodHeirsLink(t *testing.T) {
+	if err := play(t, "notes-flood-heirs-link"); err != nil {
+		t.Fatal(err)
+	}
 }
 
-func TestKnownResumeAfterPreemptionLacksLogprobs(t *testing.T) {
-	known.Fails(t, "resume-after-preemption-lacks-logprobs", play(t, "resume-after-preemption-lacks-logprobs"))
+func TestResumeAfterPreemptionLacksLogprobs(t *testing.T) {
+	if err := play(t, "resume-after-preemption-lacks-logprobs"); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestKnownBatchLogStallsPriority(t *testing.T) {
