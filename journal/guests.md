@@ -67,11 +67,11 @@ The first version let any idle gateway become a guest. One that was cut off then
 - **Resets gave 503s among guests.** In the simulator, plain resets refused no request. Resets that also refuse dials for 30 ms did, and with the directory up too. With three replicas, 240 such faults caused 9 refusals among 1,800 requests with the directory, 22 without it, and 13 among guests.
 - **The freeze in `no-directory` once cost 426 ms.** Four simulated seeds gave 289 to 333 ms, and met the goals of all its faults. The real run was not repeated, and its cause is not known.
 
-## Two finds that stay open
+## Two finds that were left open
 
 [The last checks](last-checks.md) found both. The short fixes lost by argument.
 
-**`replaced-guest-stays`.** A replacement drains the holder that the directory lists, and a guest is not listed. A guest that once had the name sees the replacement's mark, in `Process.displaced`, and drains itself. One that started as a guest is still in its first claim, which only waits. It cannot simply obey the mark too, since the mark does not say who was replaced. It may be on the record of the guest's dead predecessor, which outlasts the outage. The guest would then exit 0, and nothing would restart the stage.
+**`replaced-guest-stays`.** A replacement drains the holder that the directory lists, and a guest is not listed. A guest that once had the name sees the replacement's mark, in `Process.displaced`, and drains itself. One that started as a guest is still in its first claim, which only waits. It cannot simply obey the mark too, since the mark does not say who was replaced. It may be on the record of the guest's dead predecessor, which outlasts the outage. The guest would then exit 0, and nothing would restart the stage. It was [fixed later](bugs/replace-leaves-listed-guest.md).
 
 **`first-probe-needs-directory`.** A stage asks gateways whether they can use it only when it is probed. Unless it is a guest, it finds them in the directory. An outage leaves the last verdict standing, but here there is none. Passing with no verdict would let a bad rollout go on. Asking once at the start could keep an early objection, or a pass from before any gateway ran. A fix would ask the gateways that the stage has links with.
 

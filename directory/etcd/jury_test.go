@@ -352,6 +352,28 @@ func TestATakeOverFindsTheGuestOfAReservedName(t *testing.T) {
 	}
 }
 
+func TestATakeOverHearsOfAGuestWhoseNameItFoundFree(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	first := b.juror(etcd.Config{}, "a", "")
+	b.awaitJuries(1)
+	first.kill()
+	path := b.proxy(b.members[0].ClientAddress)
+	guest := b.node(etcd.Config{Endpoints: []string{path.address}, Lease: time.Minute}, "a", nil)
+	mend := path.cut()
+	_, _, err := b.open(etcd.Config{}).FreeReserved(t.Context())
+	b.must(err)
+	var found atomic.Value
+	mover := b.namelessNode(b.open(etcd.Config{}))
+	mover.Start()
+	b.must(mover.TakeOver(t.Context(), "a", "a/next", func(holder directory.Record) error {
+		found.Store(holder.Name)
+		return nil
+	}))
+	mend()
+	conformance.Eventually(t, "the move has found the guest", func() bool { return found.Load() == guest.Name() })
+}
+
 func TestAJurorServesThoughItsFolderIsOfNoUse(t *testing.T) {
 	t.Parallel()
 	if name := newBed(t, 1).juror(etcd.Config{}, "a", os.DevNull).Name(); name != "a" {

@@ -135,6 +135,8 @@ func (n *Node) answer(wire transport.Conn, frame []byte, detach func()) {
 		}
 	case question.Topic == topicNewHome:
 		err = n.followHome(question.Argument)
+	case question.Topic == topicGuest:
+		err = n.takeGuestNotice(question.Argument)
 	case n.config.Answer == nil:
 		err = errors.New("this process takes no questions")
 	default:

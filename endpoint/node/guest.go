@@ -77,6 +77,8 @@ func (n *Node) holderOrGuest(ctx context.Context, name string) (directory.Record
 	return holder, errors.Join(err, listErr)
 }
 
+func isGuestName(name string) bool { return jury.RealName(name) != name }
+
 // guestName returns the name that a claim's error offers, or "".
 func guestName(err error) string {
 	if reserved, ok := errors.AsType[*directory.ReservedError](err); ok {
@@ -91,8 +93,13 @@ func (n *Node) awaitName(name, guest string) {
 	for n.sleep(n.ctx, min(claimEvery+(clock.Now()-began)/10, maxGuestWait)) {
 		waits := false
 		n.Inspect(func(clock.Time) { waits = n.name == guest && n.links.Instance() == instance && !n.leaving })
-		if !waits || n.tryClaim(n.ctx, name, func(present string) bool { return present == guest }) == nil {
+		if !waits {
 			return
+		}
+		if err := n.tryClaim(n.ctx, name, func(present string) bool { return present == guest }); err == nil {
+			return
+		} else if guestName(err) == "" {
+			n.tellHolder(n.ctx, name)
 		}
 	}
 }

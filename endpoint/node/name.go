@@ -11,7 +11,6 @@ import (
 	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/transport"
 )
 
 const (
@@ -60,7 +59,8 @@ func (n *Node) tryClaim(ctx context.Context, name string, leaves func(present st
 		granted := lease.Record()
 		n.noteClaim(granted, askedAt, now)
 		if taken = n.links.Instance() == entry.Instance && (n.lease == nil || leaves(n.name)); taken {
-			old, n.lease, n.name, meta = n.lease, lease, name, n.meta()
+			old, n.lease, meta = n.lease, lease, n.meta()
+			n.setName(name, now)
 			n.goBy(granted, now+lease.Remaining(), now)
 			if extensible, ok := lease.(jury.Extensible); ok && entry.Extensible {
 				n.court.Hold(extensible.Account())
@@ -100,6 +100,13 @@ func (n *Node) noteClaim(granted directory.Record, askedAt, now clock.Time) {
 	}
 }
 
+func (n *Node) setName(name string, now clock.Time) {
+	if !isGuestName(n.name) {
+		n.guestSince = now
+	}
+	n.name = name
+}
+
 func (n *Node) goBy(granted directory.Record, leaseEnd, now clock.Time) {
 	n.incarnation.Store(granted.Epoch.Incarnation)
 	n.links.SetName(link.PeerOf(granted).Identity, leaseEnd, now)
@@ -122,6 +129,7 @@ func (n *Node) claimWhenFree(ctx context.Context, name string, held func() error
 			n.config.Logger.Warn("waiting for a name that another process holds", "name", name)
 		}
 		n.listGuest(ctx, name)
+		n.tellHolder(ctx, name)
 		if err := held(); err != nil {
 			return err
 		}
@@ -129,41 +137,6 @@ func (n *Node) claimWhenFree(ctx context.Context, name string, held func() error
 			return errors.Join(ctx.Err(), context.Cause(n.ctx))
 		}
 	}
-}
-
-// ErrNotYet is how an approval has [Node.TakeOver] wait, and ask again.
-var ErrNotYet = errors.New("the holder is still needed")
-
-// TakeOver serves under a temporary name, asks the holder of a name to drain, and then claims it.
-// A holder that does not answer loses the name when its lease ends. If approve returns an error
-// for a holder, or the holder's transport has other settings, TakeOver leaves it alone and fails.
-func (n *Node) TakeOver(ctx context.Context, name, temporary string, approve func(holder directory.Record) error) error {
-	if err := n.Claim(ctx, temporary); err != nil {
-		return err
-	}
-	var draining uint64
-	return n.claimWhenFree(ctx, name, func() error {
-		ctx, cancel := context.WithTimeout(ctx, askTimeout)
-		defer cancel()
-		holder, err := n.holderOrGuest(ctx, name)
-		// The holder is this node if a try of a refused claim got through late. That lease runs out.
-		if err != nil || holder.Instance == draining || holder.Instance == n.instance() {
-			return nil
-		}
-		if err := approve(holder); errors.Is(err, ErrNotYet) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		_, err = Ask(ctx, n.config.Transport, holder, TopicDrain, "")
-		if _, mismatch := errors.AsType[transport.MismatchError](err); mismatch {
-			return err
-		}
-		if err == nil {
-			draining = holder.Instance
-		}
-		return nil
-	})
 }
 
 // giveUp frees an earlier name once the proofs given under it have run out.
@@ -219,7 +192,7 @@ func (n *Node) takeRenewal(since, now clock.Time) {
 		n.noteClaim(granted, since, now)
 		n.goBy(granted, leaseEnd, now)
 		if granted.Name != n.name {
-			n.name = granted.Name
+			n.setName(granted.Name, now)
 			go n.awaitName(jury.RealName(n.name), n.name)
 		}
 	}

@@ -84,26 +84,29 @@ type Node struct {
 	random   *rand.Rand
 
 	incarnation atomic.Uint64
+	move        atomic.Pointer[move] // the latest, or nil
+	toldHolder  atomic.Uint64        // an instance; see tellHolder
 	farewell    farewell
 	line        line
 
-	mu        sync.Mutex
-	stopped   bool
-	leaving   bool
-	links     *link.Table
-	network   *network
-	court     *jury.Court
-	apply     func([]directory.Change, clock.Time) // see Watch
-	retired   link.Stats                           // of earlier tables
-	viewed    bool                                 // the directory has answered a watch
-	guest     directory.Record                     // see Visit
-	name      string
-	lease     directory.Lease
-	announced func(meta []byte) []byte // see Announce
-	alarm     *clock.Alarm
-	wakeAt    clock.Time
-	batchedAt clock.Time
-	resumeAt  clock.Time // when postponed messages go
+	mu         sync.Mutex
+	stopped    bool
+	leaving    bool
+	links      *link.Table
+	network    *network
+	court      *jury.Court
+	apply      func([]directory.Change, clock.Time) // see Watch
+	retired    link.Stats                           // of earlier tables
+	viewed     bool                                 // the directory has answered a watch
+	guest      directory.Record                     // see Visit
+	name       string
+	guestSince clock.Time // if that is a guest's
+	lease      directory.Lease
+	announced  func(meta []byte) []byte // see Announce
+	alarm      *clock.Alarm
+	wakeAt     clock.Time
+	batchedAt  clock.Time
+	resumeAt   clock.Time // when postponed messages go
 
 	dialErrors map[string]error // by address
 	drainedAs  map[uint64]bool  // the instances that were asked to drain

@@ -61,7 +61,8 @@ func (n *Node) beginVisit(name string, meta []byte, invitation jury.Invitation, 
 		meta = n.announced(meta)
 	}
 	as := n.court.Visit(name, invitation, now)
-	n.name, n.guest = as.Name, directory.Record{Name: as.Name, Epoch: as.Epoch, Address: n.address, Instance: n.links.Instance(), Meta: meta}
+	n.setName(as.Name, now)
+	n.guest = directory.Record{Name: as.Name, Epoch: as.Epoch, Address: n.address, Instance: n.links.Instance(), Meta: meta}
 	n.incarnation.Store(as.Epoch.Incarnation)
 	n.noteClaim(n.guest, now, now)
 	n.config.Logger.Warn("serving as a guest until the directory is back", "name", as.Name, "address", n.address)

@@ -16,7 +16,6 @@ import (
 	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/roster"
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/transport/tcp"
 )
 
@@ -96,14 +95,22 @@ func TestAStageThatStartedAsAGuestLeavesWhenItIsReplaced(t *testing.T) {
 
 	leaves := func() bool { return strings.Contains(fmt.Sprint(guest.Ready()), "draining") || guest.Alive() != nil }
 	eventually(t, 15*time.Second, "the guest finds its name taken", func() bool { return client.refusals.Load() >= 5 || leaves() })
-	var verdict error
 	if !leaves() {
-		verdict = fmt.Errorf("%s stays, and goes on claiming the name that was moved", guest.Name())
+		t.Fatalf("%s stays, and goes on claiming the name that was moved", guest.Name())
 	}
-	known.Fails(t, "replaced-guest-stays", verdict)
-
-	guest.Drain()
 	must(t, guest.Wait())
+}
+
+func TestAGuestThatStartedAfterAMoveStays(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0)
+	c.startStage(baton.StageConfig{Replace: true})
+	cutOff, client := c.withAwayDirectory()
+	client.away.Store(true)
+	guest := startGuest(t, cutOff, client, false)
+	client.away.Store(false)
+	eventually(t, 15*time.Second, "the guest goes on claiming its name", func() bool { return client.refusals.Load() >= 10 })
+	must(t, guest.Alive())
 }
 
 func TestAStageThatServesIsReadyThoughFirstAskedInAnOutage(t *testing.T) {
