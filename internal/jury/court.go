@@ -45,7 +45,7 @@ type Court struct {
 
 // New returns a court, which needs Start.
 func New(config Config) *Court {
-	return &Court{config: config, juror: newJuror(), docket: newDocket()}
+	return &Court{config: config, juror: newJuror(), docket: newDocket(), guests: guests{callBackAt: clock.Never}}
 }
 
 // Juror describes the process as one.
@@ -73,6 +73,9 @@ func (c *Court) Tick(now clock.Time) {
 	if c.tenure != nil && now >= c.rollCall.dueAt {
 		c.callRoll(now)
 	}
+	if now >= c.guests.callBackAt {
+		c.callBack(now)
+	}
 	if now >= c.docket.dueAt {
 		c.reviewDocket(now)
 	}
@@ -83,7 +86,7 @@ func (c *Court) Tick(now clock.Time) {
 
 // Deadline is the latest time for the next Tick.
 func (c *Court) Deadline() clock.Time {
-	deadline := min(c.docket.dueAt, c.juror.dueAt)
+	deadline := min(c.docket.dueAt, c.juror.dueAt, c.guests.callBackAt)
 	if c.tenure != nil {
 		deadline = min(deadline, c.askAt, c.rollCall.dueAt)
 	}
@@ -97,6 +100,7 @@ type ask struct {
 	key     uint64
 	lease   time.Duration
 	at      clock.Time // by the holder's clock
+	invites bool       // the juror goes on with no directory, and takes guests
 }
 
 func (a *ask) fields(c *codec.Codec) {
@@ -104,6 +108,9 @@ func (a *ask) fields(c *codec.Codec) {
 	c.Uint64(&a.key)
 	c.Span(&a.lease)
 	c.Duration(&a.at)
+	if len(c.Rest()) > 0 { // juries span releases, and the last one's messages end here
+		c.Bool(&a.invites)
+	}
 }
 
 func (c *Court) send(s *link.Session, a ask) {
@@ -122,7 +129,7 @@ func (c *Court) Take(s *link.Session, message []byte, now clock.Time) {
 	case a.vouched:
 		c.takeVoucher(s.Juror().ID, a, now)
 	case c.vouch(s.Peer(), a, now):
-		a.vouched = true
+		a.vouched, a.invites = true, c.ridesOut(now)
 		c.send(s, a)
 	}
 }

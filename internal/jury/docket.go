@@ -39,6 +39,7 @@ type docket struct {
 type entry struct {
 	directory.Record
 	shown  bool          // to the gateway
+	asked  bool          // the holder has had a voucher from this process
 	gaveUp link.Identity // a guest's last name, which the directory may still list
 
 	absentAt   clock.Time      // or 0

@@ -40,6 +40,7 @@ type guests struct {
 	renamed     []*entry // for the next Tick to welcome
 	lastInvited string   // an address
 	recalled    []string // names that no watch has reported yet
+	callBackAt  clock.Time
 }
 
 // Guest returns the process's tenure if its present name is made up, and otherwise nil.
@@ -60,7 +61,20 @@ func (c *Court) Visit(name string, i Invitation, now clock.Time) link.Identity {
 	c.guests.tenure = t
 	c.Hold(t)
 	c.links.SetName(guest, t.Until(), now)
+	c.guests.callBackAt = now + lookEvery // by then a gateway has dialed its own stages
 	return guest
+}
+
+// callBack keeps the seats of a juror that has started anew. Its holders would dial its old instance, and be refused.
+func (c *Court) callBack(now clock.Time) {
+	c.guests.callBackAt = clock.Never
+	linked := map[uint64]bool{}
+	c.links.Each(func(s *link.Session) { linked[s.Peer().Instance] = true })
+	for _, name := range slices.Sorted(maps.Keys(c.docket.entries)) {
+		if e := c.docket.entries[name]; e.asked && !linked[e.Instance] && e.Address != c.config.Address {
+			c.links.Dial(link.PeerOf(e.Record), false, now).User = c
+		}
+	}
 }
 
 // RenewGuest extends a guest's running lease, and returns how soon to do so again, or 0 for never.
@@ -99,18 +113,31 @@ func (c *Court) KeepsInstance(now clock.Time) bool {
 	return isStage && !c.links.Leased(now) && c.tenure != c.Guest() && now < c.askingUntil
 }
 
-// JoinsGuest returns the invitation that such a stage takes from its link with a gateway that is a guest.
+// JoinsGuest returns the invitation that such a stage takes from its link with a gateway that is a guest, or from a voucher.
 // Real ones come in turn, and the first stages to get one would be given the others' work.
 func (c *Court) JoinsGuest(now clock.Time) (i Invitation, joins bool) {
 	if !c.KeepsInstance(now) {
 		return i, false
 	}
 	c.links.Each(func(s *link.Session) {
-		if host := s.Peer(); s.Juror().ID != 0 && isMadeUp(host.Identity) && s.Proven(now) {
+		if host, id := s.Peer(), s.Juror().ID; c.isInvitedBy(id, now) || id != 0 && isMadeUp(host.Identity) && s.Proven(now) {
 			i, joins = Invitation{From: host, Incarnation: host.Epoch.Incarnation, Lease: c.tenure.length}, true
 		}
 	})
 	return i, joins
+}
+
+func (c *Court) isInvitedBy(id uint64, now clock.Time) bool {
+	if juror := c.contacts[id]; juror == nil || now >= juror.invitesUntil {
+		return false
+	}
+	return !c.juryIsOnlyLate(now)
+}
+
+// ridesOut reports whether the lease is being extended with no directory. One that merely runs out, since its jury
+// has gone with the holder's, has under half left by the holder's last asks.
+func (c *Court) ridesOut(now clock.Time) bool {
+	return c.tenure != nil && now >= c.tenure.renewedUntil() && c.tenure.Until()-now > c.tenure.length/2
 }
 
 func isMadeUp(name link.Identity) bool { return name.Epoch.Number == 0 }

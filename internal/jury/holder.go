@@ -27,6 +27,7 @@ type contact struct {
 	asked, answered clock.Time
 	owesSince       clock.Time // the time of the first ask for a voucher since its last answer
 	vouchedAt       clock.Time // when its latest voucher arrived
+	invitesUntil    clock.Time // if that was an invitation too
 }
 
 func (j *contact) owes() bool { return j.answered < j.asked }
@@ -136,7 +137,10 @@ func (c *Court) takeVoucher(id uint64, a ask, now clock.Time) {
 	}
 	juror.answered = max(juror.answered, a.at)
 	if a.key != 0 {
-		juror.vouchedAt = now
+		juror.vouchedAt, juror.invitesUntil = now, 0
+	}
+	if a.invites {
+		juror.invitesUntil = a.at + 2*c.askEvery()
 	}
 	if a.key == 0 {
 		c.rollCall.quiet = 0

@@ -51,6 +51,9 @@ func (c *Court) vouch(holder link.Peer, a ask, now clock.Time) bool {
 	if j.reported && !slices.Contains(j.incarnations, incarnation) {
 		return false
 	}
+	if e := c.docket.entries[holder.Name]; e != nil {
+		e.asked = true
+	}
 	j.prune(now)
 	j.byKey[a.key] = max(j.byKey[a.key], now+a.lease)
 	j.byIncarnation[incarnation] = max(j.byIncarnation[incarnation], now+a.lease)

@@ -56,6 +56,12 @@ var juryMutants = []policyMutant{
 	{"stages join a guest together", "TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep", []patch{
 		{"jury/guests.go", "isMadeUp(host.Identity)", "false"},
 	}},
+	{"a voucher invites", "TestStagesThatLoseTheirJuryGoOnAtOnceIfAJurorDoes", []patch{
+		{"jury/court.go", "c.ridesOut(now)", "false"},
+	}},
+	{"a juror that starts anew calls its holders", "TestAGatewayThatBecomesAGuestKeepsItsSeats", []patch{
+		{"jury/juror.go", "e.asked = true", "_ = e"},
+	}},
 	{"following a holder to its guest's name", "TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep", []patch{
 		{"jury/court.go", "c.welcomeRenamed(now)", ""},
 	}},

@@ -107,6 +107,54 @@ func TestKnownAGuestDeliversAResultOfItsOldEpoch(t *testing.T) {
 	known.Fails(t, "guest-delivers-old-epochs-result", atMost("streams that went on from the old epoch's results", delivered, 0))
 }
 
+// longestLapse returns how long any of some processes has no lease, in the next five seconds.
+func (s *script) longestLapse(of []*process) (longest time.Duration) {
+	const look = 10 * time.Millisecond
+	lapsed := map[*process]time.Duration{}
+	for range 5 * time.Second / look {
+		s.runFor(look)
+		for _, p := range of {
+			if !p.links.Leased(p.clock()) {
+				lapsed[p] += look
+				longest = max(longest, lapsed[p])
+			}
+		}
+	}
+	return longest
+}
+
+func TestAGatewayThatBecomesAGuestKeepsItsSeats(t *testing.T) {
+	t.Parallel()
+	s := withJuries(t, 1, 3)
+	s.directory.outage()
+	s.runFor(3 * time.Second)
+	gateways := s.liveGateways()
+	s.freezeFor(gateways[0], betweenTurns, 3*time.Second)
+	s.runFor(6 * time.Second)
+	s.expect(gateways[0].guest != nil, "the gateway that woke is no guest")
+	gateways[1].die(false)
+	lapse := s.longestLapse(gateways[2:])
+	s.expect(lapse == 0, "measured: with two jurors of three, a gateway had no lease for %v", lapse)
+}
+
+func TestStagesThatLoseTheirJuryGoOnAtOnceIfAJurorDoes(t *testing.T) {
+	s := newCells(t, func(s *setup) {
+		s.replicas, s.gateways, s.cellSize = 64, 7, cells.Size{Stages: 64, Peers: 32, Gateways: 3}
+	})
+	lost := slices.MinFunc([][]*process{s.gatewaysOf(1), s.gatewaysOf(2)}, func(a, b []*process) int { return len(a) - len(b) })
+	s.directory.outage()
+	s.runFor(3 * time.Second)
+	s.crowd(60, 400)
+	for _, gateway := range lost {
+		gateway.die(false)
+	}
+	lapse := s.longestLapse(s.stagesWhere(func(*process) bool { return true }))
+	s.expect(lapse < 100*time.Millisecond, "measured: a healthy stage had no lease for %v", lapse)
+	s.expectAllToFinishWithin(3 * time.Second)
+	redone := s.finish().RedoneSteps
+	s.expect(redone == 0, "measured: %d steps ran twice", redone)
+}
+
 // Its gateways are three of each of its stages' five jurors.
 func TestKnownACellLosesItsGatewaysWithNoDirectory(t *testing.T) {
 	s := newCells(t, func(s *setup) { s.replicas, s.cellSize = 64, cells.Size{Stages: 64, Peers: 32, Gateways: 3} })
