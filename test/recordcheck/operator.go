@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,8 +19,12 @@ type bill struct {
 	Prompt                 int    `json:"prompt_tokens"`
 	Cached                 int    `json:"cached_tokens"`
 	Output                 int    `json:"output_tokens"`
+	Computed               int    `json:"computed_tokens"`
+	KeyUnknown             bool   `json:"key_unknown"`
 	Requests, Completed    int
 }
+
+func (b bill) answered() bool { return b.Output > 0 || b.Outcome == "completed" }
 
 // readBills returns the lines of each X-Request-Id.
 func readBills() map[string][]bill {
@@ -38,24 +43,43 @@ func readBills() map[string][]bill {
 
 // merge follows the guide's rule, and returns one bill for each completion id that counts.
 func merge(lines []bill) (bills []bill) {
+	byID := map[string][]bill{}
 	for _, l := range lines {
-		if l.Output == 0 && l.Outcome != "completed" {
-			continue
-		}
-		i := slices.IndexFunc(bills, func(b bill) bool { return b.ID == l.ID })
-		if i < 0 {
-			bills = append(bills, l)
-			continue
-		}
-		b := &bills[i]
-		if b.Cached = min(b.Cached, l.Cached); slices.Index(tierNames, l.Tier) > slices.Index(tierNames, b.Tier) {
-			b.Tier = l.Tier
-		}
-		if l.Output > b.Output || l.Output == b.Output && l.Outcome == "completed" {
-			b.Output, b.Outcome = l.Output, l.Outcome
+		byID[l.ID] = append(byID[l.ID], l)
+	}
+	for _, id := range slices.Sorted(maps.Keys(byID)) {
+		if b := mergeOne(byID[id]); b.answered() || b.Prompt > 0 {
+			bills = append(bills, b)
 		}
 	}
 	return bills
+}
+
+// mergeOne returns the bill of one id. Its Computed is the most that a line with no output pays for.
+func mergeOne(lines []bill) bill {
+	b, computed := lines[0], 0
+	for _, l := range lines {
+		if l.Output > b.Output || l.Output == b.Output && l.Outcome == "completed" {
+			b = l
+		}
+	}
+	for _, l := range lines {
+		if b.KeyUnknown && !l.KeyUnknown {
+			b.Key, b.KeyUnknown = l.Key, false
+		}
+		if l.Output > 0 {
+			if b.Cached = min(b.Cached, l.Cached); slices.Index(tierNames, l.Tier) > slices.Index(tierNames, b.Tier) {
+				b.Tier = l.Tier
+			}
+		} else if l.Outcome != "failed" {
+			computed = max(computed, l.Computed)
+		}
+	}
+	if !b.answered() {
+		b.Prompt = computed
+	}
+	b.Computed, b.Cached = computed, min(b.Cached, b.Prompt-computed)
+	return b
 }
 
 func (v *verdict) usage() {
@@ -79,6 +103,10 @@ func (v *verdict) usage() {
 		}
 		b := append(bills, bill{})[0]
 		switch done := q.End == "done" && q.Usage != nil; {
+		case slices.ContainsFunc(lines, func(l bill) bool { return l.KeyUnknown }):
+			breach("A3 a key that was never removed is unknown")
+		case slices.ContainsFunc(lines, func(l bill) bool { return l.Computed > l.Prompt || l.Computed > 0 && l.Output > 0 }):
+			breach("A3 computed tokens beside an output, or beyond the prompt")
 		case len(bills) > 1 && (q.Via == "proxy" || q.Ticket):
 			breach("A1 H21 a request is billed twice")
 		case len(bills) > 1: // it was sent again with no ticket
@@ -88,9 +116,9 @@ func (v *verdict) usage() {
 			}
 		case done && b.Output > q.Usage.Completion:
 			breach("A3 a completed request is billed for more tokens than it had")
-		case done && b.Cached != q.Usage.Details.Cached:
+		case done && b.Cached != min(q.Usage.Details.Cached, b.Prompt-b.Computed):
 			breach("A3 the bill's cached tokens are not the reply's")
-		case b.ID != "" && (b.Prompt != len(q.Prompt) || b.Key != fmt.Sprint("k", q.Key) || b.Tier != tierNames[q.Tier]):
+		case b.ID != "" && (b.answered() && b.Prompt != len(q.Prompt) || b.Key != fmt.Sprint("k", q.Key) || b.Tier != tierNames[q.Tier]):
 			breach("A3 the bill has another prompt, key or tier")
 		case done:
 			v.count("bills that match", 1)
@@ -98,7 +126,7 @@ func (v *verdict) usage() {
 			breach("A3 tokens that a client got are not billed")
 		case b.Output < len(q.Times) && r.during(q.Times[b.Output]-3000*ms, q.Times[b.Output]+1500*ms, atGateway) == nil:
 			breach("A8 a kill lost over a second of usage")
-		case b.Output > 0 && !q.Stream && q.Via == "direct" && last.Status >= 400:
+		case b.ID != "" && !q.Stream && q.Via == "direct" && last.Status >= 400:
 			breach("A3 a request that got only an error is billed")
 		}
 	}
