@@ -362,6 +362,9 @@ func (v *verdict) ending(q *Request) {
 			v.breach("G3 a slow refusal", "%s", detail)
 		}
 	}
+	if first := q.Tries[0]; q.Via == "resume" && first.Answered-first.Sent > 2500*ms && r.during(first.Sent-1500*ms, first.Answered, on(first.Target)) == nil {
+		v.breach("B16 a request got no answer for 2.5 s", "%v: %d at %s, sent %s %v", q, first.Status, r.at(first.Answered), r.at(first.Sent), r.during(first.Sent, first.Answered, nil))
+	}
 	for _, t := range q.Tries {
 		gone := func(f Fault) bool {
 			return outage(f) && !strings.HasPrefix(f.Kind, "drain") && !strings.HasPrefix(f.Kind, "flap") && !strings.HasPrefix(f.Kind, "stutter") && !strings.Contains(f.Kind, "-cluster") && !strings.Contains(f.Kind, "-gateways") && t.Sent > f.From+3000*ms && t.Answered < f.To

@@ -384,6 +384,9 @@ func (cl *client) try(x *exchange, target *node, body obj) *Try {
 	}
 	timer := time.AfterFunc(patience, func() { impatient.Store(true); cancel() })
 	defer timer.Stop()
+	if len(x.Tries) == 1 { // so the record shows what a slow answer was
+		timer.Reset(max(patience, 10*time.Second))
+	}
 	lost := func(end string, err error) *Try {
 		if t.End, t.Error = end, fmt.Sprint(err); impatient.Load() {
 			if t.Error = "silent"; x.Via != "resume" {

@@ -263,6 +263,11 @@ func (v *verdict) cause(q *Request, before, again *run) string {
 	}) {
 		return "(a) paused as its call began"
 	}
+	if slices.ContainsFunc(v.hits[before.proc.Pid], func(h Hit) bool {
+		return h.How == "split" && h.From < again.at && h.To >= before.at-5*ms
+	}) {
+		return "(c) its first process was cut off with a gateway"
+	}
 	kinds := map[string]bool{}
 	for _, f := range v.r.Faults {
 		if f.From <= again.at && f.To >= before.at-500*ms {
