@@ -100,7 +100,7 @@ type ask struct {
 	key     uint64
 	lease   time.Duration
 	at      clock.Time // by the holder's clock
-	invites bool       // the juror goes on with no directory, and takes guests
+	invites bool       // the juror goes on with no directory, and takes guests; only then is it sent
 }
 
 func (a *ask) fields(c *codec.Codec) {
@@ -108,14 +108,13 @@ func (a *ask) fields(c *codec.Codec) {
 	c.Uint64(&a.key)
 	c.Span(&a.lease)
 	c.Duration(&a.at)
-	if len(c.Rest()) > 0 { // juries span releases, and the last one's messages end here
-		c.Bool(&a.invites)
-	}
 }
 
 func (c *Court) send(s *link.Session, a ask) {
 	c.codec.StartWriting(nil)
-	a.fields(&c.codec)
+	if a.fields(&c.codec); a.invites {
+		c.codec.Bool(&a.invites)
+	}
 	s.SendToCourt(c.codec.Rest())
 }
 
@@ -124,6 +123,7 @@ func (c *Court) Take(s *link.Session, message []byte, now clock.Time) {
 	var a ask
 	c.codec.StartReading(message)
 	a.fields(&c.codec)
+	a.invites = len(c.codec.Rest()) > 0
 	switch {
 	case c.codec.Err() != nil:
 	case a.vouched:

@@ -13,7 +13,7 @@
 
 **Measured.** In the simulator, with 128 stages, the longest time with no lease fell from 3.4 s to 20 ms. With real processes, 108 stages and cells made smaller to suit, the longest waits were 1.3 and 2.7 s before, and 0.4 and 0.9 s after. No step ran again in those four runs. The full case, of 324 stages, was not measured: on three cores even its control failed, and streams failed both before and after.
 
-**Cost.** One byte in each ask and voucher. The last release ignores it.
+**Cost.** One byte in such a voucher. The last release ignores it. Two mutants now did no harm in their tests, which therefore also check that no stage with work becomes a guest.
 
 **What is left.** The stages still change their names. A gateway whose own jury is gone starts anew, which costs its streams about a second. If both of a stage's other jurors do, it waits for them.
 

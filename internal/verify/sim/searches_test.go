@@ -163,6 +163,8 @@ func TestAStageOfASmallCellOutlastsTheDirectoryAndAGateway(t *testing.T) {
 	s.after(10*time.Second, s.directory.outage())
 	s.runFor(3 * time.Second)
 	s.after(5*time.Second, s.freeze(gateways[1], betweenTurns, false))
+	s.runFor(4 * time.Second)
+	s.expect(len(s.stagesWhere(func(p *process) bool { return p.guest != nil })) == 0, "measured: a stage has lost its lease")
 	s.awaitClients()
 	moved := slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == record.Lost })
 	s.expect(!moved && c.longestWait < 200*time.Millisecond, "a stream waited %v; a stage was given up: %v", c.longestWait, moved)
@@ -254,6 +256,10 @@ func TestAStageHandsItsWorkOverBeforeItsLeaseRunsOut(t *testing.T) {
 		}
 		s.runFor(500 * time.Millisecond)
 		s.expect(newcomer.holder.Live() > 0, "the newcomer has no work")
+		s.await("the end of its lease", func() bool { return newcomer.guest != nil || !newcomer.links.Leased(newcomer.clock()) })
+		steps := s.count(record.Stepped, newcomer)
+		s.runFor(200 * time.Millisecond)
+		s.expect(s.count(record.Stepped, newcomer) == steps, "measured: it still had work then")
 		s.awaitClients()
 		newcomer.losesChanges, newcomer.missesAnswers = false, false
 		measured(t, "%s: a stream waited %v", name, longestWait(s.clients))
