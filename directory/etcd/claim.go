@@ -44,7 +44,7 @@ func (d *Directory) Claim(ctx context.Context, record directory.Record) (directo
 	record.Meta = bytes.Clone(record.Meta)
 	d.speakFor(record.Juror.ID, nil)
 	for {
-		held, err := d.tryClaim(atPace(ctx, claimPace), record)
+		held, err := d.tryClaim(atPace(ctx, claimPace), record, false)
 		switch {
 		case err == nil:
 			d.speakFor(record.Juror.ID, held)
@@ -57,7 +57,7 @@ func (d *Directory) Claim(ctx context.Context, record directory.Record) (directo
 	}
 }
 
-func (d *Directory) tryClaim(ctx context.Context, record directory.Record) (*lease, error) {
+func (d *Directory) tryClaim(ctx context.Context, record directory.Record, keptForUs bool) (*lease, error) {
 	if err := d.glance(ctx, record.Name); err != nil {
 		return nil, err
 	}
@@ -78,13 +78,18 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record) (*lea
 		first.Key = newJuryKey()
 		beat += "." + encodeID(first.Key)
 	}
-	claim := txn.If(txn.Missing(name)).Then(
+	kept := d.keys.kept(record.Name)
+	isForUs := txn.Missing(kept)
+	if keptForUs {
+		isForUs = txn.Equals(kept, d.keeper)
+	}
+	claim := txn.If(txn.Missing(name), isForUs).Then(txn.Delete(kept),
 		txn.Put(name, encodeRecord(record, era.Numbering, token, d.lease)), txn.Put(beat, heartbeat{lease: d.lease, jurors: first.Jurors}.encode()))
 	if record.Extensible && !jury.IsGuestIn(record.Name, era.Incarnation) {
 		claim.Compare = append(claim.Compare, txn.Missing(d.keys.closed()), txn.Missing(d.keys.doubt()))
 	}
 	sent := clock.Now()
-	reply, err := d.write(ctx, era, txn.Else(claim, txn.GetAll(d.keys.beat(record.Name, "")), txn.Get(name), txn.Get(d.keys.doubt())))
+	reply, err := d.write(ctx, era, txn.Else(claim, txn.GetAll(d.keys.beat(record.Name, "")), txn.Get(name), txn.Get(d.keys.doubt()), txn.Get(kept)))
 	if errors.Is(err, errEraOver) {
 		// A try may have got through before a restart. Its record would be in the way of the next claim.
 		undo := txn.Else(txn.If(txn.Missing(beat)).Then(), txn.Delete(beat), txn.Delete(name))
@@ -98,7 +103,11 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record) (*lea
 	created := reply.Header.Revision
 	if !reply.Succeeded {
 		found := d.beatOf(record.Name, txn.All(reply, 0))
-		if txn.One(reply, 1) == nil { // so the directory is closed, or in doubt
+		if isFree, keeper := txn.One(reply, 1) == nil, txn.One(reply, 3); isFree && bytes.Equal(keeper.GetValue(), d.keeper) != keptForUs {
+			return d.tryClaim(ctx, record, !keptForUs)
+		} else if isFree && keeper != nil && !keptForUs {
+			return nil, directory.ErrHeld
+		} else if isFree { // so the directory is closed, or in doubt
 			doubt, err := decodeDoubt(txn.One(reply, 2))
 			if err != nil {
 				return nil, err

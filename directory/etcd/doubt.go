@@ -26,6 +26,11 @@ func decodeDoubt(stored *mvccpb.KeyValue) (doubt quiet.Doubt, err error) {
 	return doubt, err
 }
 
+func awaitsJurors(stored *mvccpb.KeyValue) bool {
+	doubt, err := decodeDoubt(stored)
+	return err != nil || len(doubt.Listed) > 0
+}
+
 // jurorLeases has the jurors that have claimed through a client, by id, with their last leases.
 type jurorLeases map[uint64]*lease
 
@@ -136,7 +141,7 @@ func (l *lease) trustsRenewal(ctx context.Context, h *hold, got answer) bool {
 		return true
 	case bars.doubt == nil || !l.claimed.Extensible:
 		return len(h.jurors) > 0 || bars.quiet == nil || waited
-	case waited:
+	case waited && awaitsJurors(bars.doubt): // any other ends with the first gateway, and nobody needs a guest before that
 		l.OfferStandIn(jury.GuestName(h.name, present.Incarnation, newJuryKey()))
 	}
 	return false

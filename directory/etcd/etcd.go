@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -59,6 +60,7 @@ type Config struct {
 type Directory struct {
 	lease    time.Duration
 	keys     keys
+	keeper   []byte // the value of the keys that keep names for this client
 	observer bool
 	log      *slog.Logger
 	flushLog func()
@@ -103,6 +105,7 @@ func Open(cfg Config) (*Directory, error) {
 	d := &Directory{
 		lease: lease, keys: keys(prefix), observer: cfg.Observer, log: log, flushLog: flushLog, pool: pool,
 		reaping: make(chan struct{}, 1), waiting: map[string]*sighting{}, jurors: jurorLeases{},
+		keeper: heartbeat{lease: lease, load: rand.Int()}.encode(),
 	}
 	d.closed, d.close = context.WithCancel(context.Background())
 	go pool.followNames(d.closed)

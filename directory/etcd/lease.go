@@ -254,14 +254,21 @@ func (l *lease) awaitReplacement(ctx context.Context, gone *hold) error {
 	return nil
 }
 
-func (l *lease) Release(ctx context.Context) error {
+func (l *lease) Release(ctx context.Context) error { return l.release(ctx) }
+
+// Trade is Release for a holder that is about to claim the name again. For one lease, only its client can.
+func (l *lease) Trade(ctx context.Context) error {
+	return l.release(ctx, txn.Put(l.dir.keys.kept(l.hold.Load().name), l.dir.keeper))
+}
+
+func (l *lease) release(ctx context.Context, also ...txn.Op) error {
 	l.End()
 	l.stop()
 	h := l.hold.Load()
 	key := l.dir.keys.name(h.name)
 	// If the heartbeat has been marked, or was just being replaced, the record says whose the name is.
 	for guard := txn.CreatedAt(h.beat, h.created); ; {
-		reply, err := l.dir.pool.txn(ctx, txn.Else(txn.If(guard).Then(l.dir.free(l.firstBeat(h.name))...), txn.Get(key)))
+		reply, err := l.dir.pool.txn(ctx, txn.Else(txn.If(guard).Then(append(l.dir.free(l.firstBeat(h.name)), also...)...), txn.Get(key)))
 		if err != nil {
 			return fmt.Errorf("release %s: %w", l.claimed.Name, err)
 		}

@@ -230,10 +230,19 @@ func (n *Node) warnOfLoss(lost directory.Lease) {
 	n.config.Logger.Warn("the lease ended", "name", lost.Record().Name, "epoch", lost.Record().Epoch.Number)
 }
 
+// tradable is a lease whose name can be kept for its holder's next claim.
+type tradable interface {
+	Trade(ctx context.Context) error
+}
+
 // regain claims the name of an earlier instance's lease, or stops the node.
 func (n *Node) regain(lost directory.Lease) {
 	n.warnOfLoss(lost)
-	_ = lost.Release(n.ctx) // so that the name need not wait for its jury; it outlasts an outage
+	release := lost.Release
+	if kept, ok := lost.(tradable); ok && n.Visits() {
+		release = kept.Trade // it has work, so no spare should get in between
+	}
+	_ = release(n.ctx) // so that the name need not wait for its jury; it outlasts an outage
 	name := lost.Record().Name
 	err := n.reclaim(jury.RealName(name))
 	if errors.Is(err, directory.ErrHeld) {

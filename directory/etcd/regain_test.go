@@ -1,0 +1,69 @@
+package etcd_test
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/internal/conformance"
+	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/jury"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/transport/tcp"
+)
+
+// distant is a client whose claims take a while, so that it loses any race.
+type distant struct{ *etcd.Directory }
+
+func (d distant) Claim(ctx context.Context, record directory.Record) (directory.Lease, error) {
+	time.Sleep(lease / 4)
+	return d.Directory.Claim(ctx, record)
+}
+
+func TestAStageThatHadNoJuryGetsItsNameBackBeforeASpare(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	path := b.proxy(b.members[0].ClientAddress)
+	far := etcd.Config{Endpoints: []string{path.address}}
+	stage, err := node.New(node.Config{
+		Directory: distant{b.open(far)}, Transport: tcp.New(tcp.Config{}), Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
+		Load: func() int { return 0 }, MayStartAnew: func(clock.Time) bool { return true }, Reclaim: true,
+	}, &idle{})
+	b.must(err)
+	defer stage.Stop(node.ErrLeft)
+	stage.Start()
+	b.must(stage.Claim(t.Context(), "a"))
+	spare := b.namelessNode(b.open(far))
+	var spareHasIt atomic.Bool
+	go func() { spareHasIt.Store(spare.Claim(t.Context(), "a") == nil) }()
+
+	mend := path.cut()
+	conformance.Eventually(t, "the stage is a guest", func() bool {
+		_, err := stage.Visit("a", nil, jury.Invitation{Incarnation: stage.Incarnation(), Lease: lease})
+		return err == nil
+	})
+	mend()
+	conformance.Eventually(t, "the name has a holder", func() bool { return stage.Name() == "a" || spareHasIt.Load() })
+	if spareHasIt.Load() {
+		t.Error("the spare has the name")
+	}
+}
+
+func TestAStageKeepsItsEpochIfMembersRestartBeforeTheFirstGateway(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	stage := b.node(etcd.Config{}, "a", nil)
+	before := stage.Epoch()
+	b.restart(func() { time.Sleep(lease) })
+	b.node(etcd.Config{}, "newcomer", nil) // which waits for the quiet time
+	time.Sleep(lease)
+	b.juror(etcd.Config{}, "gateway", "")
+	conformance.Eventually(t, "the stage has a lease", func() bool { return stage.Stats().LeaseLeft > 0 })
+	if stage.Epoch() != before {
+		t.Errorf("the stage is now %s, under epoch %v", stage.Name(), stage.Epoch())
+	}
+}
