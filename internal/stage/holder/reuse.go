@@ -54,7 +54,7 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 		if b.isSpentVictim(m.Seen.Length) || b.replaced && m.Role == wire.Copying {
 			return
 		}
-		if best == nil || cmp.Or(cmp.Compare(best.rank(), b.rank()), b.begun()-best.begun()) > 0 {
+		if best == nil || cmp.Or(b.spares(m)-best.spares(m), cmp.Compare(best.rank(), b.rank()), b.begun()-best.begun()) > 0 {
 			best = b
 		}
 	}
@@ -63,6 +63,14 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 	}
 	h.eachRemnant(m.Tag, consider)
 	return best
+}
+
+// spares is how many steps a resume would not have to run again. A replaced binding may have more than its heir has rebuilt.
+func (b *binding) spares(m *wire.Bind) int {
+	if m.Role != wire.Current {
+		return 0
+	}
+	return max(b.begun()-(b.prompt+m.Seen.Length-1), 0)
 }
 
 // rank is a binding's role as a source of results. One that was replaced is no better than a copy of its heir.

@@ -311,3 +311,21 @@ func TestAResumeLeavesAnHeirThatNeverHadAnInput(t *testing.T) {
 	redone := s.finish().RedoneSteps
 	s.expect(redone <= 1, "measured: %d steps were redone after one kill", redone)
 }
+
+// One holder has both the binding with the results and its heir, which has only begun to rebuild.
+func TestASecondResumePrefersResultsToTheirHeir(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, oneStage, replicas(1), func(s *setup) { s.cost = time.Millisecond })
+	c := s.streaming(2000)
+	seen := len(c.request.Seen) - 1
+	s.hangUpInAStep(c)
+	s.runFor(10 * time.Second)
+	for range 2 {
+		c.hangUp(0)
+		c.request.Seen = c.request.Seen[:seen]
+		c.connect()
+		s.runFor(500 * time.Millisecond)
+	}
+	s.awaitRightAnswer(c)
+	expectNil(t, atMost("steps that ran again", s.stepsAgainSince(0), 0))
+}
