@@ -21,8 +21,15 @@ func (t *Table) Connected(conn ConnID, now clock.Time) {
 	if p := t.probeOn(conn); p != nil {
 		t.greetSuspect(p)
 	}
+	if b := t.bridges[conn]; b != nil {
+		t.openBridge(b)
+	}
 	s := t.conns[conn]
 	if s == nil {
+		return
+	}
+	if conn == s.bridging {
+		t.network.Send(conn, [][]byte{append([]byte{frameBridge}, s.target.Address...)})
 		return
 	}
 	if conn == s.rival { // the old one is heard until the welcome
@@ -57,9 +64,13 @@ func (t *Table) Broken(conn ConnID, now clock.Time) {
 	t.advance(now)
 	s := t.conns[conn]
 	switch {
+	case t.bridges[conn] != nil:
+		t.endBridge(t.bridges[conn])
 	case s == nil:
 		t.forgetLoose(conn)
 		t.network.Close(conn)
+	case s.bridging == conn:
+		t.hangUp(&s.bridging)
 	case s.rival == conn:
 		t.hangUp(&s.rival)
 	case s.watch == conn:
@@ -182,6 +193,8 @@ func (t *Table) greet(conn ConnID, frame []byte, now clock.Time) {
 	s := t.accepted[hello.session]
 	known := hello.to.Instance == t.instance && slices.Contains(t.names, hello.to.Identity)
 	switch {
+	case hello.kind == frameBridge:
+		t.beginBridge(conn, string(frame[1:]), now)
 	case hello.kind == frameHello && hello.protocol != Protocol:
 		t.log.Warn("refused a node of another protocol version", "protocol", hello.protocol, "want_protocol", Protocol)
 		t.refuse(conn, Refused, fmt.Sprintf("this node speaks protocol %d, not %d", Protocol, hello.protocol), now)
@@ -239,6 +252,7 @@ func (s *Session) takeAnswer(frame []byte, now clock.Time) {
 func (s *Session) establish(g *greeting, now clock.Time) {
 	s.noteName(g.from)
 	s.table.hangUp(&s.rival)
+	s.table.hangUp(&s.bridging)
 	s.peer, s.up, s.everUp, s.connAt, s.heardAt = g.from, true, true, now, now
 	s.juror, s.nonce, s.nonceAt, s.askStands = g.juror, g.sentAt, now, false
 	if s.out.ack(g.received) {

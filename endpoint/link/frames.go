@@ -33,6 +33,7 @@ const (
 	frameCheck   = 9  // check; not numbered, and so not sent again
 	frameFinding = 10 // finding; likewise
 	frameCourt   = 11 // a message for the Court; likewise
+	frameBridge  = 12 // first on a connection, then an address to join it to; sent back alone once that is done
 )
 
 // Identity is a name under one epoch.

@@ -4,7 +4,7 @@
 // Its invariants:
 //
 //   - A session joins two instances. A dialer names the holder and epoch that it expects, and any
-//     other process says no. Nobody forwards.
+//     other process says no. A third node may carry their frames, but never answers for either.
 //   - Messages reach the handler once and in order, however often connections break.
 //   - A message reaches the handler only while its sender has proven that its lease still runs,
 //     so never once the sender's name has a newer epoch. Until then it waits.

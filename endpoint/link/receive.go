@@ -14,8 +14,12 @@ func (t *Table) Received(conn ConnID, frame []byte, now clock.Time) {
 	switch {
 	case s == nil && t.probeOn(conn) != nil:
 		t.takeSuspectsAnswer(t.probeOn(conn), frame)
+	case s == nil && t.bridges[conn] != nil:
+		t.carry(t.bridges[conn], conn, frame, now)
 	case s == nil:
 		t.greet(conn, frame, now)
+	case conn == s.bridging:
+		s.crossBridge(now)
 	case conn == s.rival:
 		s.takeOvertaken(frame, now)
 	case !s.up:
@@ -45,7 +49,9 @@ func (s *Session) takeFrame(frame []byte, now clock.Time) {
 		s.disconnect(now) // a frame is missing or broken; a new connection sends it again
 		return
 	}
-	t.hangUp(&s.rival)
+	if t.hangUp(&s.bridging); !s.Bridged() {
+		t.hangUp(&s.rival)
+	}
 	s.takeHeader(&h, now)
 	if s.closed {
 		if s.out.bytes == 0 || h.kind == frameBye {

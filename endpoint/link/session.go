@@ -23,6 +23,9 @@ type Session struct {
 	conn      ConnID     // 0 if there is none
 	rival     ConnID     // see TryNewConnection
 	rivalFrom clock.Time // the earliest for a stall
+	bridging  ConnID     // to a third node, until that has reached the peer
+	bridged   ConnID     // the last such connection that did
+	directAt  clock.Time // see leaveBridge
 	greetedOn ConnID     // the last to carry our hello
 	up        bool       // the greetings are done
 	everUp    bool

@@ -49,6 +49,7 @@ func (t *Table) sweep(now clock.Time) {
 		t.loose = t.loose[1:]
 	}
 	t.sweepProbes(now)
+	t.sweepBridges(now)
 	t.sweeping = append(t.sweeping[:0], t.sessions...) // handlers may open and close sessions
 	t.hopeless = 0
 	for _, s := range t.sweeping {
@@ -113,6 +114,7 @@ func (s *Session) sweep(now clock.Time) {
 		s.TryNewConnection()
 	case s.up:
 		s.startWatch()
+		s.leaveBridge(now)
 		switch {
 		case s.reliedOn() && now-max(s.heardAt, s.spokeAt) >= probeAfter && t.Leased(now): // with no lease, every link is quiet
 			s.probe()

@@ -52,6 +52,7 @@ type Table struct {
 	repeatedAsks budget.Budget
 	cable        cable
 	probes       []*probe
+	bridges      map[ConnID]*bridge // by each of their connections
 	lastQuestion uint64
 
 	dirty, postponed, sweeping []*Session
@@ -72,7 +73,7 @@ func NewTable(instance uint64, network Network, handler Handler, random *rand.Ra
 	return &Table{
 		instance: instance, network: network, handler: handler, previewer: previewer, random: random, log: log,
 		shared: map[uint64]*Session{}, accepted: map[uint64]*Session{}, conns: map[ConnID]*Session{}, redialAt: clock.Never,
-		repeatedAsks: budget.New(askBurst, maxAskEvery),
+		repeatedAsks: budget.New(askBurst, maxAskEvery), bridges: map[ConnID]*bridge{},
 	}
 }
 
@@ -248,6 +249,7 @@ func (t *Table) remove(s *Session, proofReturned bool) {
 	s.closed, s.removed, s.up, s.held, s.out, s.flight = true, true, false, nil, outbox{}, flight{}
 	t.hangUp(&s.conn)
 	t.hangUp(&s.rival)
+	t.hangUp(&s.bridging)
 	t.hangUp(&s.watch)
 	t.uncache(s)
 	if !s.dialer {

@@ -13,7 +13,7 @@ import (
 // redial takes a suspect whose fault may be in the connection alone.
 func (d *Detector) redial(h *Holder, now clock.Time) {
 	s := h.Link.Session()
-	pause := d.config.Permit/6 + handshakeTime(s)
+	pause := d.redialPause(h)
 	if min(h.unanswered, s.Silence(now)) < d.twoHeartbeats(h) || s.AwaitsWelcome() || now-h.dialedAt < pause {
 		return
 	}
@@ -21,6 +21,10 @@ func (d *Detector) redial(h *Holder, now clock.Time) {
 		h.dialedAt, h.domain.dialedAt, d.dialedAt = now, now, now
 		s.TryNewConnection()
 	}
+}
+
+func (d *Detector) redialPause(h *Holder) time.Duration {
+	return d.config.Permit/6 + handshakeTime(h.Link.Session())
 }
 
 func (d *Detector) twoHeartbeats(h *Holder) time.Duration { return 2 * ReportEvery(d.Permit(h)) }

@@ -9,7 +9,7 @@ import (
 
 // This file judges silence. A holder loses its work once it has left a poll unanswered for its
 // answerTime, counted only while the gateway was awake to hear an answer, and witnesses cannot reach
-// it either. If they can, or there are none, it has cutTime.
+// it either. If they can, one carries its link. If that fails, or there are none, it has cutTime.
 
 const (
 	// unreachableAfter is when a suspect stops counting as live for new requests.
@@ -40,6 +40,7 @@ type silence struct {
 	standsUntil clock.Time // see Retry
 	polledAt    clock.Time
 	dialedAt    clock.Time
+	bridgeAt    clock.Time // the earliest for the next try
 	polls       int
 }
 
@@ -156,7 +157,9 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 	} else {
 		d.askAboutNeighbour(h, now)
 	}
-	d.redial(h, now)
+	if !d.bridge(h, now) {
+		d.redial(h, now)
+	}
 }
 
 // timedOut reports whether a suspect is to lose its work.

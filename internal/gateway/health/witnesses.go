@@ -34,6 +34,7 @@ type inquiry struct {
 	refutedBy          clock.Time // when a witness that reaches the suspect will have said so
 	strain             strain     // at askedAt
 	questions          []*link.Question
+	witnesses          []*Holder        // by question
 	beside             []*link.Question // about a neighbour, since the suspect may have exited alone
 	again              *link.Question   // asked at againAt, and only to clear the suspect
 	againAt            clock.Time
@@ -146,7 +147,7 @@ func (d *Detector) askWitnesses(h *Holder, now clock.Time) {
 	q := h.inquiry
 	var witnesses []*Holder
 	for _, m := range d.domains {
-		if m.heardAt > max(q.freshAt, q.askedAt) && d.mayWitness(m, h) && m.lastHeard.Link.Session() != nil {
+		if m.heardAt > max(q.freshAt, q.askedAt) && d.mayWitness(m, h) && m.lastHeard.Link.Session() != nil && !m.lastHeard.Link.Session().Bridged() {
 			witnesses = append(witnesses, m.lastHeard)
 		}
 	}
@@ -157,6 +158,7 @@ func (d *Detector) askWitnesses(h *Holder, now clock.Time) {
 	var queueing time.Duration
 	for _, w := range witnesses[:min(len(witnesses), witnessCount)] {
 		q.questions = append(q.questions, w.Link.Session().AskAbout(suspect, wait, now))
+		q.witnesses = append(q.witnesses, w)
 		queueing = max(queueing, w.Link.Session().Queueing())
 	}
 	if len(witnesses) > 0 {
@@ -245,11 +247,6 @@ func (d *Detector) inContactFor(c *contact, from, now clock.Time) time.Duration 
 
 // LikelyLost reports whether replacements should get ready for a holder that does not answer.
 func (h *Holder) LikelyLost() bool { return h.likelyLost || h.down || h.Verdict == Barred }
-
-// ReachedByOthers reports whether only the gateway misses a suspect.
-func (h *Holder) ReachedByOthers() bool {
-	return h.inquiry.finding() == link.Reached
-}
 
 // likelyLost need not wait for the witnesses' time to be up, since one that reaches a suspect says so at once.
 func (d *Detector) likelyLost(h *Holder, now clock.Time) bool {

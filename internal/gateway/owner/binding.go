@@ -76,7 +76,6 @@ type Binding struct {
 	secured       int // see wire.Secured
 	securedAt     clock.Time
 	exported      bool
-	fetches       bool // see Fetch
 	kept          bool // see Kept
 	// announcedAt is the history's length when cursors began to name this spare, or 0.
 	announcedAt int

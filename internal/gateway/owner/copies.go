@@ -136,14 +136,6 @@ func (o *Owner) Load(b *Binding, haste wire.Haste, now clock.Time) {
 	o.send(b.peer, &wire.Load{Ref: wire.Ref{Binding: b.id}, Haste: haste}, now)
 }
 
-// Fetch has a copy take all that its source has, which needs no word from the owner to that source.
-func (o *Owner) Fetch(b *Binding, now clock.Time) {
-	if b.isCopy() && b.role == wire.Copying && !b.fetches {
-		b.fetches, b.loading = true, wire.InTime
-		o.Load(b, wire.CatchingUp, now)
-	}
-}
-
 func without(copies []*Binding, b *Binding) []*Binding {
 	i := slices.Index(copies, b)
 	return slices.Concat(copies[:i], copies[i+1:])

@@ -74,7 +74,6 @@ func (s *Gateway) reconcileStage(p *place) {
 	case verdict >= health.Suspect:
 		if p.holder.LikelyLost() || verdict == health.Gone || p.current.Peer().Revoked() {
 			s.prepareHeir(p, false)
-			s.fetchResults(p)
 		}
 	case verdict == health.Broken && s.health.Stuck(p.holder):
 		if p.spare() != nil || s.mayRebuildEarly(p) || p.heldUpFor() > dearRebuildAfter {

@@ -48,23 +48,6 @@ func (s *Gateway) replace(p *place) {
 	}
 }
 
-// canFetch reports whether an heir could copy the results of a holder that only the gateway misses.
-func (s *Gateway) canFetch(p *place) bool {
-	return p.current.Serving() && p.holder.ReachedByOthers() && wire.CopiesLog(s.config.Spec, p.stage) && p.mayCopy()
-}
-
-// fetchResults has the heir do that. A rebuild would run the steps again whose outputs that holder could not deliver.
-func (s *Gateway) fetchResults(p *place) {
-	if !s.canFetch(p) {
-		return
-	}
-	if b := p.spare(); b != nil && isRebuild(b) && !s.mayHaveHarmed(b) { // it began before a witness had answered
-		s.Drop(b, p.now)
-		s.addRebuild(p, at(b), s.need(p))
-	}
-	s.Fetch(p.spare(), p.now)
-}
-
 // prepareHeir has a stage's spare get ready at once, or starts a rebuild. A stream waits, or soon will.
 func (s *Gateway) prepareHeir(p *place, lastResort bool) {
 	// A resume's old standby may be ahead of it, and is then of use only once the holder is lost.
@@ -85,7 +68,7 @@ func (s *Gateway) prepareHeir(p *place, lastResort bool) {
 	case lastResort:
 		s.startRebuild(p, true)
 	case p.g.MayAdoptOnceLost(p.stage) && s.earlierStandby(p) != nil: // which has nearly everything
-	case s.mayRebuildEarly(p), s.canFetch(p):
+	case s.mayRebuildEarly(p):
 		s.startRebuild(p, false)
 	}
 }
@@ -130,13 +113,13 @@ func (s *Gateway) startRebuild(p *place, lastResort bool) *owner.Binding {
 	return s.addRebuild(p, h, need)
 }
 
-// addRebuild starts a rebuild on a holder, or a copy if canFetch, and puts it first. It returns nil if that has to wait.
+// addRebuild starts a rebuild on a holder, and puts it first. It returns nil if that has to wait.
 func (s *Gateway) addRebuild(p *place, h *health.Holder, need placement.Need) *owner.Binding {
 	if copies := p.copies(); len(copies) == owner.MaxCopies {
 		s.Drop(copies[len(copies)-1], p.now)
 	}
 	s.fleet.ChargeRebuild(h, need, p.now)
-	s.AddSpare(p.g, p.stage, peerOf(h), owner.Spare{Copy: s.canFetch(p), Force: need.LastResort}, p.now)
+	s.AddSpare(p.g, p.stage, peerOf(h), owner.Spare{Force: need.LastResort}, p.now)
 	b := p.copyAt(h)
 	s.Prefer(b, p.now)
 	return b

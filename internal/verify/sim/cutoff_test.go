@@ -34,7 +34,7 @@ func TestGatewayThatAloneMissesAStageSendsItsClientsAwayInTime(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, func(s *setup) { s.gateways, s.lease = 2, longLease })
 	gateway := s.crowd(8, 200)[0].stream.gateway
-	s.network.partition(&cut{blocks: func(from, to *process) bool { return to == gateway && from.holder != nil && from.info.Stage == 1 }})
+	s.network.partition(&cut{total: true, blocks: func(from, to *process) bool { return to == gateway && from.holder != nil && from.info.Stage == 1 }})
 	cutAt := s.now
 	s.await("its streams to go", func() bool { return gateway.owner.Live() == 0 })
 	measured(t, "its last stream left after %v", s.now-cutAt)

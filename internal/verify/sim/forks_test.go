@@ -119,11 +119,15 @@ func newForks(t *testing.T, missed int, change ...func(*setup)) *forks {
 	return f
 }
 
-// part cuts a gateway off from some stages.
+// part cuts a gateway off from some stages, whichever way it tries.
 func (w *world) part(gateway *process, stages []*process) (heal func()) {
-	return w.network.partition(&cut{blocks: func(from, to *process) bool {
+	return w.network.partition(&cut{total: true, blocks: linksBetween(gateway, stages)})
+}
+
+func linksBetween(gateway *process, stages []*process) func(from, to *process) bool {
+	return func(from, to *process) bool {
 		return from == gateway && slices.Contains(stages, to) || to == gateway && slices.Contains(stages, from)
-	}})
+	}
 }
 
 // adopt makes what the second replica has the resume's standbys.

@@ -40,7 +40,7 @@ func stepsAgainAfterTwoCuts(t *testing.T, second time.Duration) int {
 	c := s.streaming(20)
 	gateway, last, all := s.gateway(), s.at(c, 2), s.stagesWhere(anyStage)
 	s.next(record.Stepped, 2)
-	heal := s.part(gateway, []*process{last})
+	heal := s.killLinks(gateway, last)
 	s.after(10*time.Millisecond, s.part(gateway, all))
 	s.runFor(time.Second)
 	s.after(second, s.part(gateway, all))

@@ -20,24 +20,6 @@ func (s *script) gatewayBesides(gateway *process) *process {
 	return s.pick(func(p *process) bool { return p.owner != nil && p != gateway })
 }
 
-// The stage has a result that the client never got, and every process but the new gateway reaches it.
-func TestKnownAResumeAtAGatewayThatAloneMissesAStageRedoesItsStep(t *testing.T) {
-	t.Parallel()
-	stepsAgain := func(cut time.Duration) int {
-		s := withJuries(t, 1, 3, ownMachines)
-		c := s.streaming(20)
-		c.via = s.gatewayBesides(c.stream.gateway)
-		last := s.at(c, 2)
-		s.hangUpInAStep(c)
-		s.after(cut, s.part(c.via, []*process{last}))
-		c.connect()
-		s.awaitRightAnswer(c)
-		return s.stepsAgain()
-	}
-	expectNil(t, atMost("steps that ran again after a brief cut", stepsAgain(time.Second), 0))
-	known.Fails(t, "resume-behind-dead-link-redoes-step", atMost("steps that ran again", stepsAgain(4*time.Second), 0))
-}
-
 // The gateway is cut off with its stream's whole route, and does not learn that the client has gone elsewhere.
 func TestKnownAStreamInASplitRunsBesideItsResume(t *testing.T) {
 	t.Parallel()

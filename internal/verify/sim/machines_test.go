@@ -71,7 +71,7 @@ func TestStandbysReturnAfterAMassLoss(t *testing.T) {
 func TestGatewayThatIsCutOffSendsItsClientsElsewhere(t *testing.T) {
 	cutFrom := func(others func(*process) bool) fault {
 		return func(w *world, gateway *process) func() {
-			return w.network.partition(&cut{blocks: func(from, to *process) bool {
+			return w.network.partition(&cut{total: true, blocks: func(from, to *process) bool {
 				return from == gateway && others(to) || to == gateway && others(from)
 			}})
 		}

@@ -131,7 +131,6 @@ var (
 		{"Announce", func(m *whim) { m.gateway.Announce(m.someCopy(), m.now) }},
 		{"Revoke", func(m *whim) { m.gateway.Revoke(m.peer, meddled) }},
 		{"Reinstate", func(m *whim) { m.gateway.Reinstate(m.peer, m.now) }},
-		{"Fetch", func(m *whim) { m.gateway.Fetch(m.someCopy(), m.now) }},
 		{"Withhold", func(m *whim) { m.gateway.Withhold(m.chance(0.5)) }},
 		{"Forget", func(m *whim) { m.gateway.Forget(m.peer, meddled) }},
 		{"Poll", func(m *whim) { m.gateway.Poll(m.peer, m.now) }},

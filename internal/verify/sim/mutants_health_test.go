@@ -131,8 +131,8 @@ var healthMutants = []policyMutant{
 	{"proof that the gateway is in touch", "TestAGatewayOnTheSmallerSideOfASplitBlamesNobody", []patch{
 		{"gateway/health/witnesses.go", "case inTouch && ", "case "},
 	}},
-	{"a fetch behind a dead link", "TestAnHeirFetchesTheResultsOfAStageThatOnlyItsGatewayMisses", []patch{
-		{"gateway/steer/reconcile.go", "s.fetchResults(p)", ""},
+	{"a bridge over a dead link", "TestAStageThatOnlyItsGatewayMissesRedoesNoStep", []patch{
+		{"gateway/health/bridges.go", "s.TryBridge(through)", ""},
 	}},
 	{"a roll call", "TestAGatewayThatIsCutOffWithItsStagesStopsAndSendsItsClientsAway", []patch{
 		{"gateway/health/health.go", "d.callRoll(now)", ""},

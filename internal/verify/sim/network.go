@@ -30,6 +30,8 @@ type cut struct {
 	span
 	blocks func(from, to *process) bool
 	resets bool
+	// total means that it also stops connections between those processes by way of a third.
+	total bool
 	// victim, if set, is the one process that the cut may cost a step.
 	victim *process
 }
@@ -79,6 +81,17 @@ func (n *network) cutBetween(from, to *process) *cut {
 		}
 	}
 	return nil
+}
+
+// barsBridge reports whether a frame asks for a bridge over a total cut. Only that frame is one byte and an address.
+func (n *network) barsBridge(from *process, frame []byte) bool {
+	return slices.ContainsFunc(n.cuts, func(c *cut) bool {
+		if !c.total {
+			return false
+		}
+		to := n.world.byAddress[string(frame[1:])]
+		return to != nil && (c.blocks(from, to) || c.blocks(to, from))
+	})
 }
 
 // partition adds a cut, and returns what heals it.
@@ -219,6 +232,9 @@ func (s *sockets) Send(id link.ConnID, frames [][]byte) {
 		w := s.process.world
 		s.process.charge(w.costs.write)
 		for _, frame := range frames {
+			if w.network.barsBridge(s.process, frame) {
+				continue
+			}
 			s.process.charge(w.costs.ofBytes(len(frame)))
 			w.counts.frames++
 			w.counts.bytes += len(frame)

@@ -136,7 +136,7 @@ func (s *script) freezeFor(p *process, at point, d time.Duration) { s.after(d, s
 
 // block holds up what one process sends to another, until heal.
 func (s *script) block(a, b *process) (heal func()) {
-	return s.network.partition(&cut{blocks: func(from, to *process) bool { return from == a && to == b }})
+	return s.network.partition(&cut{total: true, blocks: func(from, to *process) bool { return from == a && to == b }})
 }
 
 func (s *script) expect(ok bool, format string, args ...any) {

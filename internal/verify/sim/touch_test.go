@@ -8,8 +8,6 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/verify/known"
-	"fernhollow.example/baton/internal/wire"
 )
 
 // A gateway judges stages only while it is in touch with the cluster, and only by fresh evidence.
@@ -51,49 +49,6 @@ func TestAGatewayOnTheSmallerSideOfASplitBlamesNobody(t *testing.T) {
 			s.expect(!blamed, "measured: one of %d gateways gave up a healthy stage in a split of %v", gateways, length)
 		}
 	}
-}
-
-func TestAnHeirFetchesTheResultsOfAStageThatOnlyItsGatewayMisses(t *testing.T) {
-	t.Parallel()
-	setups := map[string]func(*setup){"exact": func(*setup) {}, "inexact": inexact, "standbys": standbys, "batch": func(*setup) {}}
-	for name, change := range setups {
-		for stage := range 3 {
-			if again := stepsAgainBehindADeadLink(t, stage, name == "batch", change); again > 0 {
-				t.Errorf("measured: %s: %d steps ran again after a cut in a step of stage %d", name, again, stage)
-			}
-		}
-	}
-}
-
-// A copy has no outputs if those outweigh the state.
-func TestKnownALargeOutputBehindADeadLinkIsComputedAgain(t *testing.T) {
-	t.Parallel()
-	expectNil(t, atMost("steps of the last stage that ran again", stepsAgainBehindADeadLink(t, 2, false, wideActivations), 0))
-	known.Fails(t, "dead-link-redoes-large-output", atMost("steps that ran again", stepsAgainBehindADeadLink(t, 0, false, wideActivations), 0))
-}
-
-// stepsAgainBehindADeadLink parts a gateway from a machine for good. A step's output arrives after the next stage's permit has ended.
-func stepsAgainBehindADeadLink(t *testing.T, stage int, batch bool, change ...func(*setup)) (again int) {
-	t.Helper()
-	s := newScript(t, append(change, ownMachines, func(s *setup) { s.stepDelay = 150 * time.Millisecond })...)
-	c := s.newClient(0, 20, 12)
-	if batch {
-		c.request.Tier = wire.Batch
-	}
-	s.awaitTokens(c, 5)
-	s.part(s.gateway(), s.machineOf(s.next(record.Stepped, stage).by))
-	s.awaitClients()
-	s.expect(c.err == nil && len(s.problems) == 0 && c.longestWait < 3*time.Second, "it waited %v, and ended with %v: %q", c.longestWait, c.err, s.problems)
-	computed := make([]int, s.stages+1) // the last is what the gateway has
-	for _, e := range s.record {
-		if e.Kind == record.Stepped || e.Kind == record.Rebuilt {
-			again += max(min(e.From+e.Count, computed[e.Stage])-max(e.From, computed[e.Stage+1]), 0)
-		} else if e.Kind != record.Accepted || e.Stage < s.stages {
-			continue
-		}
-		computed[e.Stage] = max(computed[e.Stage], e.From+e.Count)
-	}
-	return again
 }
 
 // All that the gateway runs is on its own side, so no stage that it watches falls silent.
