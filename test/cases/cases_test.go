@@ -85,6 +85,8 @@ func TestKnownPlainConversationsChangeVersion(t *testing.T) {
 	known.Fails(t, "plain-conversations-change-version", play(t, "plain-conversations-change-version"))
 }
 
-func TestKnownLastStageCutFromGatewayRedoesSteps(t *testing.T) {
-	known.Fails(t, "last-stage-cut-from-gateway-redoes-steps", play(t, "last-stage-cut-from-gateway-redoes-steps"))
+func TestALastStageCutFromItsGatewayRedoesNoStep(t *testing.T) {
+	if err := play(t, "last-stage-cut-from-gateway-redoes-steps"); err != nil {
+		t.Error(err)
+	}
 }
