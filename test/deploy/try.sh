@@ -199,11 +199,16 @@ refusal_is_a_gateways() {
 		-d '{"model": "fake", "prompt": "Hello"}' | grep no_live_stage
 }
 
+trickle() {
+	printf 'POST /v1/completions HTTP/1.1\r\nHost: baton\r\nContent-Length: 100\r\n\r\n'
+	while sleep 1 && echo; do :; done
+}
+
 # slow_body checks that the load balancer gives up on a client that trickles its request.
+# curl reads no answer while it waits for its input, and loses it if its next write fails.
 slow_body() {
 	local status
-	status=$(while sleep 1 && echo; do :; done | on front curl -s -o /dev/null -w '%{http_code}' --max-time 15 \
-		-X POST -T - -H 'Expect:' https://127.0.0.1/v1/completions) || true
+	status=$(trickle | on front timeout 15 openssl s_client -quiet -connect 127.0.0.1:443 2>/dev/null | awk 'NR == 1 { print $2 }') || true
 	echo "a slow body got $status"
 	[[ $status == 408 ]]
 }
