@@ -43,7 +43,7 @@ type Key struct {
 }
 
 // LoadKeys reads a file whose lines are "KEY [name=NAME] [weight=NUMBER] [tier=TIER]". It skips blank lines,
-// comments, which begin with #, and headings: lines with no setting and nothing in the form of a generated key.
+// comments, which begin with #, and headings: lines with no setting, no UUID and no 16 hexadecimal digits in a row.
 // A file with no key is an error, and errors never quote the file.
 func LoadKeys(path string) ([]Key, error) {
 	return readKeyFile(path).load()

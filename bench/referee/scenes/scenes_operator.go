@@ -4,7 +4,6 @@ package scenes
 
 import (
 	"cmp"
-	"crypto/rand"
 	"fmt"
 	"os"
 	"referee/testbed"
@@ -141,7 +140,7 @@ func keyChanges(s *scene) {
 	}
 	replaced := func(loseGateway func(*node)) func() {
 		return func() {
-			old, fresh := *s.apiKey.Load(), rand.Text()
+			old, fresh := *s.apiKey.Load(), testbed.NewAPIKey()
 			list(old, fresh)
 			s.apiKey.Store(&fresh)
 			earlier := plainRequest(s.prompts[0], 1)

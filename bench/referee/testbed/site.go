@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/hex"
 	"fmt"
 	"os"
 	"os/exec"
@@ -30,7 +31,7 @@ func (s *Site) Secure(baton string) error {
 	if _, err := s.Run(context.Background(), time.Minute, baton, "keygen", "key"); err != nil {
 		return err
 	}
-	s.APIKey = rand.Text()
+	s.APIKey = NewAPIKey()
 	s.Env = append(s.Env, "BATON_KEY=key", "BATON_API_KEYS=api-keys")
 	return os.WriteFile(filepath.Join(s.Dir, "api-keys"), []byte(s.APIKey+"\n"), 0o600)
 }
@@ -139,3 +140,6 @@ func output(cmd *exec.Cmd) (string, error) {
 	}
 	return string(out), err
 }
+
+// NewAPIKey returns a key that needs no setting in a key file.
+func NewAPIKey() string { return hex.EncodeToString([]byte(rand.Text())) }
