@@ -90,7 +90,8 @@ func TestASlipInAKeysSettingsDoesNotRevokeIt(t *testing.T) {
 	}
 }
 
-func TestHexadecimalKeysNeedNoSetting(t *testing.T) {
+func TestGeneratedKeysNeedNoSetting(t *testing.T) {
+	wantSame(t, hasKeyForm("QZXKPLMWVBNYRTGHJCDFSAEU4I"), true)
 	source, raw := rand.NewChaCha8([32]byte{}), make([]byte, 32)
 	for range 2000 {
 		_, _ = source.Read(raw)

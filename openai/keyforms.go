@@ -6,13 +6,19 @@ import (
 )
 
 // A key file may have headings and placeholders, which are valid bearer tokens that anyone could guess.
-// Any words are also base32 or base64, so only hexadecimal makes a line with no setting a key. Each line
-// is judged alone, or taking a key out could turn its heading into one.
+// So a line with no setting is a key only if it has a form that words lack. Each line is judged alone,
+// or taking a key out could turn its heading into one.
 
-var hexadecimalOrUUID = regexp.MustCompile(`[[:xdigit:]]{16,}|[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}`)
+var (
+	hexadecimalOrUUID = regexp.MustCompile(`[[:xdigit:]]{16,}|[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}`)
+	randText          = regexp.MustCompile(`^[A-Z2-7]{26}$`) // as from Go's function of that name
+)
 
 // hasKeyForm reports whether a word is a key even with no setting after it.
 func hasKeyForm(word string) bool {
-	digits := strings.ReplaceAll(hexadecimalOrUUID.FindString(word), "-", "")
-	return digits != "" && strings.Trim(digits, digits[:1]) != "" // one digit over and over is a placeholder
+	form := strings.ReplaceAll(hexadecimalOrUUID.FindString(word), "-", "")
+	if randText.MatchString(word) && strings.ContainsAny(word, "234567") {
+		form = word
+	}
+	return form != "" && strings.Trim(form, form[:1]) != "" // one character over and over is a placeholder
 }

@@ -12,4 +12,4 @@
 
 **Cost.** Of 200,000 random base64 keys of each size, that skips 74 of 16 bytes, 11 of 24 and none of 32.
 
-**What is left.** Exactly 26 capitals, such as `PASTEYOURPRODUCTIONKEYHERE`, are still a key. Asking for a digit would skip one of Go's generated keys in 220. This is the third fix of which bare lines count, so the next should ask every form but hexadecimal for a `name=`.
+[A plainer rule](capitals-pass-for-key.md) has since replaced this one.
