@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/http/chunk"
 	"fernhollow.example/baton/internal/http/keepalive"
 	"fernhollow.example/baton/internal/http/lastchunk"
@@ -105,6 +106,9 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, openi
 	case errors.Is(s.err, baton.ErrCutOff):
 		// There is no error event, as if the gateway had died, so that the client resumes.
 		s.noteEnding(s.err)
+		if s.Resumable && errors.Is(s.err, owner.ErrSuperseded) {
+			s.buffer = append(s.buffer, keepalive.Superseded+"\n"...)
+		}
 		s.send()
 		panic(http.ErrAbortHandler)
 	case s.err != nil:
@@ -208,6 +212,9 @@ func (s *eventStream) keepAlive() time.Duration {
 		return inStep(s.gap - silent)
 	}
 	s.buffer = append(s.buffer, keepalive.Comment...)
+	if s.Resumable && (s.KeepsStartCursor || s.Stays) {
+		s.buffer = append(s.generation.AppendCursor(append(s.buffer, keepalive.CursorPrefix...), s.count), '\n')
+	}
 	s.send()
 	return inStep(s.gap)
 }

@@ -41,3 +41,11 @@ func TestForecastsAndBatchWorkLeaveRoomForOtherRequests(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUnknownKeyReservesNoForecast(t *testing.T) {
+	r := newRig(t, "good")
+	r.server.forecasts.Resize(0) // so a request that gets as far as the pool has 429
+	const scored = `{"model":"fake","prompt":"Hi","logprobs":20,"max_tokens":1000}`
+	wantError(t, post(t, r.proxy, scored), http.StatusUnauthorized, "invalid_api_key")
+	wantError(t, post(t, r.proxy, scored, "Authorization", "Bearer good"), http.StatusTooManyRequests, "overloaded")
+}

@@ -55,7 +55,7 @@ func explain(ctx context.Context, err error) *resume.Reply {
 	switch {
 	case errors.Is(context.Cause(ctx), errStopped):
 		return errStopped
-	case lost || errors.Is(err, resume.ErrMalformed):
+	case lost, errors.Is(err, resume.ErrMalformed), errors.Is(err, resume.ErrSuperseded):
 		return newError(http.StatusBadGateway, "gateway_lost", "%v", err)
 	case errors.Is(err, context.DeadlineExceeded):
 		err = resume.ErrUnreachable

@@ -257,11 +257,17 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, body []byte, memo
 		return errOldHTTP
 	}
 	request.Body = nil // the completion has its own
+	if c.likelyLogprobs > smallBody {
+		if err := s.keys.check(r.Context(), s.onwardHeader(r)); err != nil {
+			return err
+		}
+	}
 	forecast := s.forecasts.Open(holderOf(r.Header), smallBody)
 	defer forecast.Close()
 	if err := c.reserve(memory, &forecast); err != nil {
 		return err
 	}
+	c.CallerResumes = c.resumable
 	events, err := s.gateways.Open(r.Context(), c.Generation)
 	if err != nil {
 		return c.inClientsTerms(err)

@@ -57,7 +57,11 @@ func sendStream(w http.ResponseWriter, r *http.Request, c *completion, events *r
 	}
 	defer e.keepAlive(gap)()
 	if err := e.addAll(events); err != nil {
-		_ = e.add(resume.Event{Data: bytes.TrimSpace(explain(ctx, err).Body)}) // the cut says it too
+		if c.resumable && errors.Is(err, resume.ErrSuperseded) { // as from a gateway, so a client that still reads will resume
+			e.buffer = append(e.buffer, keepalive.Superseded+"\n"...)
+		} else {
+			_ = e.add(resume.Event{Data: bytes.TrimSpace(explain(ctx, err).Body)}) // the cut says it too
+		}
 		e.flush()
 		panic(http.ErrAbortHandler) // the SDKs take a clean end for success
 	}

@@ -6,6 +6,14 @@ import "time"
 // Comment fills a silence. With a blank line after it, the Python SDK would take it for an event with the last id and no data.
 const Comment = ": keep-alive\n"
 
+// These comments are for a client that resumes.
+const (
+	// CursorPrefix is followed by the latest cursor, signed anew. A wait for a token can outlast a signature.
+	CursorPrefix = ": cursor "
+	// Superseded comes before a cut, if another stream of the same completion has taken over.
+	Superseded = ": superseded"
+)
+
 const (
 	// ResumableGap is the longest that a resumable stream stays silent.
 	ResumableGap = time.Second

@@ -46,6 +46,7 @@ type search struct {
 	refused  bool       // for load
 	rejected bool       // by some gateway, whatever the others said
 	mute     int        // gateways that said that their tokenizer is lost
+	strays   int        // tries that may have been accepted, or may yet be
 	answer   error      // the one that says most so far
 }
 
@@ -170,6 +171,7 @@ func (s *search) send(ctx context.Context) (*connection, error) {
 			return nil, ctx.Err()
 		}
 		if kind := classify(err); kind == unanswered || kind == failed { // only a refusal shows that nothing ran
+			s.strays++
 			retry := *s.request // which other searches may share
 			retry.Header = retry.Header.Clone()
 			retry.Header.Del(ticket.FirstHeader)

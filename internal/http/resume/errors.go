@@ -13,6 +13,8 @@ var (
 	ErrUnreachable = errors.New("no gateway answered")
 	// ErrMalformed means that a stream held something that a gateway does not send.
 	ErrMalformed = errors.New("malformed stream")
+	// ErrSuperseded means that the caller seems to have sent the request again, and that try has taken over.
+	ErrSuperseded = errors.New("another try of the same request has taken over")
 
 	errSilent    = errors.New("the gateway fell silent")
 	errAllSilent = errors.New("every gateway fell silent")

@@ -9,6 +9,7 @@ import (
 	"io"
 	"strconv"
 
+	"fernhollow.example/baton/internal/http/keepalive"
 	"fernhollow.example/baton/model"
 )
 
@@ -22,6 +23,8 @@ type Event struct {
 	Cursor []byte
 	// HasToken says that the chunk carries the last of [Stream.Seen].
 	HasToken bool
+
+	renews bool // it is only a cursor, for the tokens so far
 }
 
 // eventReader splits a body into events.
@@ -54,6 +57,13 @@ func (r *eventReader) next() (Event, error) {
 		name, value, _ := bytes.Cut(r.lines.Bytes(), []byte(":"))
 		value = bytes.TrimSpace(value)
 		switch string(name) {
+		case "":
+			if string(r.lines.Bytes()) == keepalive.Superseded {
+				return Event{}, ErrSuperseded
+			}
+			if cursor, renews := bytes.CutPrefix(r.lines.Bytes(), []byte(keepalive.CursorPrefix)); renews {
+				return Event{Cursor: cursor, renews: true}, nil
+			}
 		case "id":
 			r.cursor = append(r.cursor[:0], value...)
 		case "prompt":

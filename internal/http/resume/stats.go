@@ -59,7 +59,7 @@ func (c *Counts) ending(err error) *uint64 {
 		return &c.Lost
 	case errors.Is(err, io.EOF):
 		return &c.Completed
-	case errors.Is(err, context.Canceled):
+	case errors.Is(err, context.Canceled), errors.Is(err, ErrSuperseded):
 		return &c.Cancelled
 	}
 	return &c.Failed

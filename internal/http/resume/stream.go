@@ -41,6 +41,8 @@ type Generation struct {
 	// Body is a JSON object with at least one member. It must not have stream, resumable,
 	// return_token_ids or seen_token_ids, which the stream sets.
 	Body []byte
+	// CallerResumes says that the caller gets the cursors too.
+	CallerResumes bool
 }
 
 // Stream is one accepted generation, over as many connections as it takes. It is for one goroutine.
@@ -72,6 +74,7 @@ type Stream struct {
 	err    error
 
 	resumes int
+	strays  int // earlier tries of its own, each of which could still take its place once
 	// Since the last token:
 	lostFor time.Duration
 	pause   time.Duration // before the next search
@@ -98,7 +101,7 @@ func (p *Pool) Open(ctx context.Context, generation Generation) (*Stream, error)
 }
 
 // Next returns an event that is valid until the next call. The error is [io.EOF] after a
-// completion, and otherwise a [*FailedError], a [*LostError], [ErrMalformed] or that of the context.
+// completion, and otherwise a [*FailedError], a [*LostError], [ErrMalformed], [ErrSuperseded] or that of the context.
 func (s *Stream) Next() (Event, error) {
 	for len(s.due) == 0 && s.conn != nil {
 		switch event := s.read(); {
@@ -149,8 +152,13 @@ func (s *Stream) read() Event {
 	switch {
 	case errors.Is(err, ErrMalformed):
 		s.end(err)
+	case errors.Is(err, ErrSuperseded):
+		s.giveWayOrResume()
 	case err != nil:
+		s.strays++
 		s.resume(err)
+	case event.renews:
+		s.cursor = append(s.cursor[:0], event.Cursor...)
 	case string(event.Data) == "[DONE]":
 		_, _ = io.CopyN(io.Discard, s.conn, 512) // the body's end, which frees the socket for the next request
 		s.due = s.held
@@ -159,6 +167,16 @@ func (s *Stream) read() Event {
 		event.HasToken = s.takeChunk(event)
 	}
 	return event
+}
+
+// giveWayOrResume leaves the completion to a try of the caller's. If both resumed, each would cut the other for ever.
+func (s *Stream) giveWayOrResume() {
+	callerRetries := !s.ownTicket || s.generation.CallerResumes || s.generation.Header.Get(CursorHeader) != ""
+	if s.strays--; s.strays < 0 && callerRetries {
+		s.end(ErrSuperseded)
+	} else {
+		s.resume(ErrSuperseded)
+	}
 }
 
 func (s *Stream) takeChunk(event Event) (hasToken bool) {
@@ -220,6 +238,7 @@ func (s *Stream) connect(lost *connection) error {
 	}
 	pass := s.watch.newSearch(&request, lost)
 	conn, err := pass.send(s.ctx)
+	s.strays += pass.strays
 	if err != nil {
 		// A gateway of an earlier release may take the text.
 		s.prompt.whole = s.prompt.whole && !pass.rejected
