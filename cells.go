@@ -85,3 +85,10 @@ func (g *Gateway) sinks() (sinks []*sink) {
 	}
 	return sinks
 }
+
+// IsRelayed reports whether the generation runs in another cell. This gateway then keeps a whole copy of its
+// prompt. Otherwise, prompts that begin alike share one.
+func (s *Stream) IsRelayed() (relayed bool) {
+	s.gateway.process.Node.InspectBatched(func(clock.Time) { relayed = s.relayed != nil })
+	return relayed
+}

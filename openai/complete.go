@@ -32,9 +32,7 @@ type completion struct {
 	reply      reply
 	count      int // tokens so far, the seen ones included
 	delivery   delivery
-
-	memory                    tab
-	fixedBytes, bytesPerToken int
+	holdings
 
 	atStopToken bool // the tokens that were read last end with one that a stop string names
 	hasMore     bool // they were not all that there are
@@ -74,6 +72,7 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 	account.accepted.Add(1)
 	account.live.Add(1)
 	s.startMeter(c, account)
+	defer s.freeMemory(c)
 	defer c.close(account)
 
 	c.reply = newReply(c.request, s.spec.Name, s.gateway.ModelVersion(), c.generation, s.tokenizer)
@@ -196,9 +195,11 @@ func (s *Server) start(c *completion, r *http.Request, account *account, usedRes
 		return err
 	}
 	if c.generation, err = s.gateway.Generate(r.Context(), c.Request); err != nil {
-		c.memory.Close()
+		s.freeMemory(c)
+		return err
 	}
-	return err
+	s.chargeRelay(c)
+	return nil
 }
 
 // skipBody has net/http discard a request's body and keep the connection, since a client that
@@ -239,7 +240,6 @@ func (c *completion) close(account *account) {
 	c.generation.Close()
 	c.stopMeter()
 	c.stopReading()
-	c.memory.Close()
 	account.live.Add(-1)
 	account.tokens.Add(uint64(c.count - len(c.Seen)))
 	if c.Cursor == "" {

@@ -1,13 +1,12 @@
 package openai
 
 import (
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
-
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // withRoom returns a function that reports whether a gateway with so many bytes for what requests keep accepts
@@ -15,7 +14,10 @@ import (
 func withRoom(t *testing.T, room int64) (accepts func(members string) bool) {
 	t.Helper()
 	c := newCluster(t).start(1)
-	f := c.front(func(s *Server) { s.kept.common.Resize(room) })
+	f := c.front(func(s *Server) {
+		s.kept.common.Resize(room)
+		s.logprobs.common.Resize(room)
+	})
 	t.Cleanup(c.holdAt(0))
 	session := f.share("")
 	t.Cleanup(func() { session.Close() })
@@ -33,44 +35,39 @@ func withRoom(t *testing.T, room int64) (accepts func(members string) bool) {
 	}
 }
 
-// longPrompt takes 4 KiB past its allowance.
-func longPrompt() string { return `"prompt":"` + strings.Repeat("x", 9000) + `"` }
+// longPrompt takes 4 KiB past its allowance, and shares nothing with another.
+func longPrompt() string { return `"prompt":"` + rand.Text() + strings.Repeat("x", 8500) + `"` }
 
 func TestBatchWorkLeavesMemoryForItsKeysOtherRequests(t *testing.T) {
 	t.Parallel()
-	accepts, batch := withRoom(t, 16<<10), longPrompt()+`,"service_tier":"flex"`
-	wantSame(t, accepts(batch), true)
+	accepts, batch := withRoom(t, 16<<10), `,"service_tier":"flex"`
+	wantSame(t, accepts(longPrompt()+batch), true)
 	for range 8 {
-		accepts(batch)
+		accepts(longPrompt() + batch)
 	}
-	wantSame(t, accepts(batch), false)
+	wantSame(t, accepts(longPrompt()+batch), false)
 	wantSame(t, accepts(longPrompt()), true)
 }
 
-func TestKnownStreamsOfOneDocumentEachKeepACopy(t *testing.T) {
+func TestStreamsOfOneDocumentPayForItOnce(t *testing.T) {
 	t.Parallel()
-	accepts := withRoom(t, 16<<10)
-	var verdict error
-	for i := range 8 {
-		if !accepts(longPrompt()) {
-			verdict = fmt.Errorf("stream %d of one prompt was refused, with room for four copies", i+1)
-		}
+	accepts, document := withRoom(t, 16<<10), strings.TrimSuffix(longPrompt(), `"`)
+	for question := range 8 {
+		wantSame(t, accepts(fmt.Sprint(document, question, `"`)), true)
 	}
-	known.Fails(t, "long-prompts-get-new-refusals", verdict)
 }
 
-func TestKnownABurstMayOutgrowTheMemoryManyTimes(t *testing.T) {
+func TestABurstIsAcceptedOnlyAsFarAsItsLogprobsFit(t *testing.T) {
 	t.Parallel()
-	const streams, tokens = 8, 5000
-	accepts, promised := withRoom(t, 1<<20), 0
+	const streams, tokens, room = 8, 5000, 1 << 20
+	accepts, promised := withRoom(t, room), 0
 	for range streams {
 		if accepts(fmt.Sprintf(`"prompt":"Hi","logprobs":20,"ignore_eos":true,"max_tokens":%d`, tokens)) {
 			promised += tokens * 21 * logprobBytes
 		}
 	}
-	var verdict error
-	if promised > 4<<20 {
-		verdict = fmt.Errorf("requests that will keep %d bytes were accepted into 1 MiB", promised)
+	if promised == 0 || promised > room {
+		t.Errorf("requests that will keep %d bytes were accepted into 1 MiB", promised)
 	}
-	known.Fails(t, "logprobs-burst-exhausts-gateway", verdict)
+	wantSame(t, accepts(longPrompt()), true)
 }

@@ -2,6 +2,7 @@ package openai
 
 import (
 	"bufio"
+	"crypto/rand"
 	"io"
 	"net/http"
 	"runtime"
@@ -70,10 +71,10 @@ func TestARunningResponseKeepsOneCopyOfWhatItEchoes(t *testing.T) {
 func TestWhatARequestKeepsCountsAgainstItsKeyUntilItEnds(t *testing.T) {
 	t.Parallel()
 	const schema = `{"type":"json_schema","json_schema":{"name":"a","schema":{"description":%v}}}`
-	long := strings.Repeat("x", 50_000)
+	long, unique := strings.Repeat("x", 50_000), rand.Text()
 	for name, request := range map[string]string{
 		"tokens":       postTo(tokenizePath, askf(`"prompt":%v`, long)),
-		"prompt":       postOf(askf(`"prompt":%v,"stream":true`, long)),
+		"prompt":       postOf(askf(`"prompt":%v,"stream":true`, unique+long)),
 		"fields":       postTo("/v1/chat/completions", askf(hello+`,"stream":true,"response_format":`+schema, long+long+long)),
 		"metadata":     postTo("/v1/responses", responseWith(`"metadata":{"a":"TEXT"}`, 60_000)),
 		"instructions": postTo("/v1/responses", responseWith(`"instructions":"TEXT"`, 60_000)),
@@ -85,7 +86,7 @@ func TestWhatARequestKeepsCountsAgainstItsKeyUntilItEnds(t *testing.T) {
 			session := f.share("greedy")
 			send := func(key, request string) response {
 				stream := session.Open()
-				_, _ = io.WriteString(stream, from(key, request))
+				_, _ = io.WriteString(stream, from(key, strings.Replace(request, unique, rand.Text(), 1)))
 				return f.answer(stream)
 			}
 			for range 10 {
@@ -107,11 +108,20 @@ func TestWhatARequestKeepsCountsAgainstItsKeyUntilItEnds(t *testing.T) {
 
 func TestAResumeHasMemoryOfItsOwn(t *testing.T) {
 	t.Parallel()
-	f := newCluster(t).start(1).front()
-	request := ask(everything + `,"logprobs":1`)
-	first := f.post(request)
-	first.body()
-	f.kept.common.Resize(0)
-	f.post(request).wantError(http.StatusTooManyRequests, "overloaded")
-	f.post(request, cursorHeader, first.Header.Get(startHeader)).body()
+	for _, request := range []string{
+		ask(everything + `,"logprobs":1`),
+		ask(longPrompt() + `,"stream":true,"resumable":true`),
+	} {
+		f := newCluster(t).start(1).front()
+		first := f.post(request)
+		first.body()
+		await(t, "the prompt to be given back", func() bool {
+			used, _ := f.kept.common.Usage()
+			return used == 0
+		})
+		f.kept.common.Resize(0)
+		f.logprobs.common.Resize(0)
+		f.post(request).wantError(http.StatusTooManyRequests, "overloaded")
+		f.post(request, cursorHeader, first.Header.Get(startHeader)).body()
+	}
 }

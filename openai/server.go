@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"net"
 	"net/http"
@@ -72,7 +73,8 @@ type Server struct {
 
 	access          *access
 	bodies          *bodies
-	kept            resource
+	kept, logprobs  resource
+	prefixes        prefixes
 	connections     *connections
 	connectionLimit func() int
 	mayParse        func(*account) bool
@@ -109,6 +111,8 @@ func NewServer(config Config) *Server {
 		access:      newAccess(config.APIKeys, issued),
 		bodies:      newBodies(spec.MaxPositions),
 		kept:        resource{newPool(keptBudget), newPool(keptBudget)},
+		logprobs:    resource{newPool(logprobsBudget), newPool(logprobsBudget)},
+		prefixes:    prefixes{seed: maphash.MakeSeed(), parts: map[partName]*part{}},
 		connections: newConnections(logger),
 		intake:      newIntake(),
 		errors:      statuses.New(http.StatusBadRequest, http.StatusUnauthorized, http.StatusNotFound, http.StatusTooManyRequests, http.StatusServiceUnavailable),

@@ -25,13 +25,16 @@ func TestAGatewayRenewsTheCursorOfAStreamThatWaits(t *testing.T) {
 func TestAResumeBringsTheRenewedCursor(t *testing.T) {
 	t.Parallel()
 	brought := make(chan string, 1)
-	_, proxy := start(t, scripted(t, func(w http.ResponseWriter, r *http.Request) {
-		if cursor := r.Header.Get("Last-Event-ID"); cursor != "" {
+	_, proxy := start(t, serve(t, func(w http.ResponseWriter, r *http.Request) {
+		switch cursor := r.Header.Get("Last-Event-ID"); {
+		case r.URL.Path == "/pulse":
+			http.NotFound(w, r)
+		case cursor != "":
 			brought <- cursor
 			fmt.Fprint(w, "data: [DONE]\n\n")
-			return
+		case r.Method == http.MethodPost:
+			fmt.Fprint(w, tokenEvent, ": cursor renewed\n")
 		}
-		fmt.Fprint(w, tokenEvent, ": cursor renewed\n")
 	}))
 	post(t, proxy, `{"model":"fake","prompt":"Hi","stream":true}`)
 	if cursor := <-brought; cursor != "renewed" {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"time"
+	"unique"
 
 	"fernhollow.example/baton/model"
 )
@@ -14,6 +15,7 @@ const (
 	// movableWait is how long the parser of a stream that can move waits for an engine. Others wait for startTimeout.
 	movableWait = 2 * time.Second
 	enginePoll  = 50 * time.Millisecond
+	partTokens  = 1024
 )
 
 // NewParser implements [model.Interpreter].
@@ -21,13 +23,16 @@ func (m *Model) NewParser(prompt []model.Token, fields model.Fields) (model.Pars
 	if !m.described.Parses {
 		return nil, nil
 	}
-	p := &parser{model: m, opening: append(appendTokens(appendInt(nil, len(prompt)), prompt), object(fields)...)}
+	p := &parser{model: m, promptTokens: len(prompt), fields: fields}
+	for part := range slices.Chunk(prompt, partTokens) {
+		p.prompt = append(p.prompt, unique.Make(string(appendTokens(nil, part))))
+	}
 	var host *process
 	choose := func(bool) *process {
 		host = m.parsersHost()
 		return host
 	}
-	if err := m.submit(p.opening, choose, func(c *conn) error { return p.open(host, c) }); err != nil || p.conn == nil {
+	if err := m.submit(p.opening(), choose, func(c *conn) error { return p.open(host, c) }); err != nil || p.conn == nil {
 		return nil, err
 	}
 	return p, nil
@@ -43,15 +48,26 @@ func (m *Model) parsersHost() *process {
 
 // parser names a parser that another process keeps. If that is lost, the next is given all the tokens again.
 type parser struct {
-	model   *Model
-	opening []byte        // the prompt and the fields, as they are sent
-	tokens  []model.Token // that have been parsed
-	calls   int           // that they took
+	model        *Model
+	prompt       []unique.Handle[string] // as it is sent, in parts that the chats of one document share
+	promptTokens int
+	fields       model.Fields
+	tokens       []model.Token // that have been parsed
+	calls        int           // that they took
 
 	// Where the parser is, and its id there.
 	host *process
 	conn *conn
 	id   uint64
+}
+
+// opening is the prompt and the fields, as they are sent.
+func (p *parser) opening() []byte {
+	opening := appendInt(nil, p.promptTokens)
+	for _, part := range p.prompt {
+		opening = append(opening, part.Value()...)
+	}
+	return append(opening, object(p.fields)...)
 }
 
 func (p *parser) appendID(dst []byte) []byte { return littleEndian.AppendUint64(dst, p.id) }
@@ -61,7 +77,7 @@ func (p *parser) open(host *process, c *conn) error {
 	p.host, p.conn, p.id = host, nil, lastState.Add(1)
 	return c.do(call{
 		kind: askOpenParser, timeout: encodeTimeout,
-		write: func(dst []byte) []byte { return append(p.appendID(dst), p.opening...) },
+		write: func(dst []byte) []byte { return append(p.appendID(dst), p.opening()...) },
 		read: func(body []byte) error {
 			if len(body) == 1 && body[0] == 1 {
 				p.conn = c
@@ -130,7 +146,7 @@ func (m *Model) givesUp(waited, patience time.Duration) bool {
 
 // reply names the reply so far among the suspects.
 func (p *parser) reply() []byte {
-	return appendTokens(append([]byte{askParse}, p.opening...), p.tokens)
+	return appendTokens(append([]byte{askParse}, p.opening()...), p.tokens)
 }
 
 func (p *parser) parseOnce(tokens []model.Token, losses int, hung bool) (deltas [][]model.Delta, err error) {

@@ -23,11 +23,12 @@ type Pool struct {
 	recordBytes int
 	shift       int // a block has 1<<shift records
 	free        sync.Pool
+	shared      map[string]sharedBlock // by their contents
 }
 
 // NewPool returns a pool for records of the given size.
 func NewPool(recordBytes int) *Pool {
-	p := &Pool{recordBytes: recordBytes, shift: shiftFor(recordBytes)}
+	p := &Pool{recordBytes: recordBytes, shift: shiftFor(recordBytes), shared: map[string]sharedBlock{}}
 	p.free.New = func() any { return unsafe.SliceData(make([]byte, recordBytes<<p.shift)) }
 	return p
 }
@@ -61,6 +62,7 @@ type Array struct {
 	last   []byte // the last block, so that the newest records are one load away
 	length int
 	first  int // the records below it are gone
+	shared int // how many of the first blocks are
 }
 
 // Len returns the number of records.
@@ -145,10 +147,10 @@ func (a *Array) Forget(index int) {
 
 func (a *Array) giveBack(from, to int) {
 	for i := from; i < to; i++ {
-		if a.blocks[i] != nil {
-			a.pool.free.Put(a.blocks[i])
-			a.blocks[i] = nil
+		if block := a.blocks[i]; block != nil && (i >= a.shared || a.pool.leave(block)) {
+			a.pool.free.Put(block)
 		}
+		a.blocks[i] = nil
 	}
 }
 
@@ -164,5 +166,5 @@ func (a *Array) Skip(count int) {
 // Free empties the array and gives its blocks back to the pool.
 func (a *Array) Free() {
 	a.giveBack(0, len(a.blocks))
-	a.blocks, a.last, a.length, a.first = a.blocks[:0], nil, 0, 0
+	a.blocks, a.last, a.length, a.first, a.shared = a.blocks[:0], nil, 0, 0, 0
 }

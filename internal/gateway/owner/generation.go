@@ -254,17 +254,15 @@ func (g *Generation) MayAdoptOnceLost(stage int) bool {
 // Accept makes a generation, which waits for Launch. It is likely to reach expected positions.
 func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time) *Generation {
 	g := &Generation{
-		index: len(o.generations), sink: sink, history: o.historyPool.NewArray(), progressAt: now - request.Waited,
+		index: len(o.generations), sink: sink, history: o.newHistory(request.Prompt), progressAt: now - request.Waited,
 		positions: len(request.Prompt) + request.MaxTokens, expected: expected, born: o.config.ClockStart + now - headStart(request.Tier),
 		slots: make([]slot, o.config.Spec.Stages), prompt: len(request.Prompt), sampling: request.Sampling,
 		ignoreEndOfText: request.IgnoreEndOfText, resumable: request.Resumable, resumed: request.Resumed,
 		hasCursor: request.HasCursor(),
 		tag:       request.Tag, names: request.Names, earlier: request.Earlier, noteBytes: request.NoteBytes, tier: request.Tier,
 	}
-	for _, tokens := range [][]model.Token{request.Prompt, request.Seen} {
-		for _, token := range tokens {
-			g.append(token)
-		}
+	for _, token := range request.Seen {
+		g.append(token)
 	}
 	if len(request.Seen) > 0 || request.Resumed || request.Retried || request.Earlier.Generation != 0 {
 		g.seen, g.acceptedAt = wire.Mark{Length: len(request.Seen), Sum: g.historySum(g.history.Len())}, max(now, 1)
@@ -277,6 +275,15 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 	}
 	o.generations = append(o.generations, g)
 	return g
+}
+
+// newHistory keeps one copy of a document, however many prompts begin with it.
+func (o *Owner) newHistory(prompt []model.Token) blocks.Array {
+	records := make([]byte, 0, len(prompt)*model.TokenBytes)
+	for _, token := range prompt {
+		records = binary.LittleEndian.AppendUint32(records, token)
+	}
+	return o.historyPool.NewSharedArray(records)
 }
 
 func (g *Generation) append(token model.Token) {
