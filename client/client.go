@@ -145,11 +145,11 @@ func (r *Request) encode() (path string, body []byte, err error) {
 	return path, body, err
 }
 
-// marshal refuses a string that is not UTF-8. [json.Marshal] writes each bad byte as \ufffd, which would
-// change a prompt, and give two customers one salt.
+// marshal refuses a string that is not UTF-8. [json.Marshal] writes each bad byte as U+FFFD, escaped or
+// not by the build. That would change a prompt, and give two customers one salt.
 func marshal(fields map[string]any) ([]byte, error) {
 	body, err := json.Marshal(fields)
-	if err == nil && bytes.Contains(body, []byte(`\ufffd`)) {
+	if err == nil && (bytes.Contains(body, []byte(`\ufffd`)) || bytes.Contains(body, []byte("\ufffd"))) {
 		err = jsonv2.MarshalWrite(io.Discard, fields, jsonv1.DefaultOptionsV1(), jsonv1.ReportErrorsWithLegacySemantics(false), jsontext.AllowInvalidUTF8(false))
 	}
 	return body, err

@@ -13,3 +13,5 @@
 **Cost.** One scan of each body in the client.
 
 **What was rejected.** Encoding a binary salt for the caller could collide with another caller's text. The strict encoder only checks, since it does not know the standard library's `json.Number`, which `Fields` may hold.
+
+**A second shape,** which a model tester found: with `GOEXPERIMENT=jsonv2` the encoder writes U+FFFD unescaped, so the check looks for both spellings.
