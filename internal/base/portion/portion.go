@@ -91,3 +91,21 @@ func Deal(percents map[string]float64, before map[string]Portion) map[string]Por
 	}
 	return after
 }
+
+// DealAround adds versions that have no stored portion to those that have. Each keeps what those leave
+// of the points that it would have without them. If too little is left, all get less in proportion.
+func DealAround(percents map[string]float64, stored map[string]Portion) map[string]Portion {
+	taken := slices.Collect(maps.Values(stored))
+	left, wanted := float64(outside(taken...).size())*100/points, 0.0
+	for _, version := range slices.Sorted(maps.Keys(percents)) {
+		wanted += percents[version]
+	}
+	due, before := map[string]float64{}, maps.Clone(stored)
+	for version, p := range stored {
+		due[version] = float64(p.size()) * 100 / points
+	}
+	for version, alone := range Deal(percents, nil) {
+		due[version], before[version] = percents[version]*min(left/wanted, 1), outside(append(taken, outside(alone))...)
+	}
+	return Deal(due, before)
+}

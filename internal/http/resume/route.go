@@ -44,9 +44,10 @@ func (w *watch) versionsOf(model string) map[string]bool {
 // of their own count as one, which takes the rest.
 //
 // Each conversation has a fixed point between 0 and 1, so all proxies agree. The shares of `baton share` come
-// with their ranges. Any others are laid end to end, over the conversations that those leave.
+// with their ranges. Any others are laid end to end, and make up elsewhere for what those take.
 func wantedVersions(versions map[string]bool, shares map[string]float64, ranges map[string]portion.Portion, conversation uint64) func(string) bool {
 	sorted := slices.Sorted(maps.Keys(versions))
+	ranges = withAllRanges(sorted, shares, ranges)
 	var others []string
 	left := 1.0
 	for _, wanted := range sorted {
@@ -66,6 +67,22 @@ func wantedVersions(versions map[string]bool, shares map[string]float64, ranges 
 		others = sorted
 	}
 	return endToEnd(others, shares, left, conversation)
+}
+
+// withAllRanges gives ranges to every version with a share, if any has some.
+func withAllRanges(versions []string, shares map[string]float64, ranges map[string]portion.Portion) map[string]portion.Portion {
+	stored, percents := map[string]portion.Portion{}, map[string]float64{}
+	for _, version := range versions {
+		if len(ranges[version]) > 0 {
+			stored[version] = ranges[version]
+		} else if shares[version] > 0 {
+			percents[version] = 100 * shares[version]
+		}
+	}
+	if len(stored) == 0 || len(percents) == 0 {
+		return ranges
+	}
+	return portion.DealAround(percents, stored)
 }
 
 // endToEnd is wantedVersions for versions that divide a part of all conversations.

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"fernhollow.example/baton/internal/base/portion"
 )
 
 func TestAVersionAtNothingGetsNoRequestOfANewPool(t *testing.T) {
@@ -63,4 +65,20 @@ func TestAConversationGoesToTheVersionThatHasItsRange(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestALiveShareTakesOnlyItsOwnFromAConfiguredOne(t *testing.T) {
+	versions, size := map[string]bool{"a": true, "b": true, "c": true}, 0
+	for i := range uint64(20_000) {
+		before := wantedVersions(versions, map[string]float64{"b": 0.2}, nil, mix(i))
+		after := wantedVersions(versions, map[string]float64{"b": 0.2, "c": 0.05}, portion.Deal(map[string]float64{"c": 5}, nil), mix(i))
+		if after("b") {
+			size++
+		} else if before("b") && !after("c") {
+			t.Fatalf("conversation %d has left a version whose share stayed", i)
+		}
+	}
+	if size < 3800 || size > 4200 {
+		t.Errorf("a share of 20%% has %d of 20,000", size)
+	}
 }
