@@ -56,6 +56,7 @@ type Stream struct {
 	hasCursor  bool // even before the first token
 	resumable  bool
 	resumed    bool
+	inherited  bool // it took over the work of an earlier stream
 	replay     bool // fixed once it is accepted
 	story      story
 	recovery   Recovery
@@ -307,7 +308,7 @@ func (k *sink) Routed(where owner.Whereabouts, route []link.Identity) {
 func (k *sink) Reused(positions, found int) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.reused = positions
+	k.reused, k.inherited = positions, k.inherited || positions > found
 	if k.seen+len(k.tokens) == 0 { // or else a cursor has the figure
 		k.cached = min(found, k.story.promptTokens)
 	}
@@ -325,6 +326,9 @@ func (k *sink) End(err error, endOfText bool) {
 	k.unwatch()
 	k.noteEnd(err)
 	k.noteComputed()
+	if k.resumed {
+		k.gateway.resumes.AddRun(k.story.id, k.seen, k.seen+len(k.tokens), k.inherited)
+	}
 	if len(k.tokens) == 0 {
 		k.countPrompt(-1)
 	}

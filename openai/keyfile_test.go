@@ -13,6 +13,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 func TestHeadingsAndRulesAreNotKeys(t *testing.T) {
@@ -158,4 +160,12 @@ func TestKeysFollowTheirFile(t *testing.T) {
 		write("three name=test")
 		wantAfter(2, "three")
 	})
+}
+
+func TestKnownAHeadingOf26CapitalsAndDigitsIsAKey(t *testing.T) {
+	var verdict error
+	if heading := "B2BCUSTOMERSPRODUCTIONKEYS"; hasKeyForm(heading) {
+		verdict = fmt.Errorf("%s is a key", heading)
+	}
+	known.Fails(t, "capitals-pass-for-key", verdict)
 }

@@ -48,16 +48,19 @@ func TestARetryEndsTheTryThatItsClientLeftOpen(t *testing.T) {
 	const body = `{"model":"fake","prompt":"Hi","max_tokens":60,"ignore_eos":true,"stream":true`
 	d := newDirect(t, 20*time.Millisecond)
 	one, other := proxyTo(t, d.url), proxyTo(t, d.url)
-	check := func(left *http.Response, retry answer) {
+	check := func(retry, first answer) {
 		t.Helper()
-		if first := read(left); !first.cut || retry.cut || retry.status != http.StatusOK {
+		if !first.cut || retry.cut || retry.status != http.StatusOK {
 			t.Errorf("the first try is cut: %v; the retry gets %d, and is cut: %v", first.cut, retry.status, retry.cut)
 		}
 	}
 	ticket := []string{"Baton-Ticket", fmt.Sprint(time.Now().Unix(), "-mine")}
-	check(begin(t, http.MethodPost, one+completionsPath, body+"}", ticket...), post(t, other, body+"}", ticket...))
+	left := begin(t, http.MethodPost, one+completionsPath, body+"}", ticket...)
+	defer left.Body.Close()
+	check(post(t, other, body+"}", ticket...), read(left))
 
 	const resumable = body + `,"resumable":true}`
-	left := begin(t, http.MethodPost, one+completionsPath, resumable)
-	check(left, post(t, one, resumable, "Last-Event-ID", left.Header.Get("Baton-Cursor")))
+	left = begin(t, http.MethodPost, one+completionsPath, resumable)
+	defer left.Body.Close()
+	check(post(t, one, resumable, "Last-Event-ID", left.Header.Get("Baton-Cursor")), read(left))
 }

@@ -1,4 +1,4 @@
-# A heading of 26 capitals was a working key
+# A heading of 26 capitals was a working key (partly open)
 
 **Found by** a model tester, who was checking [the stated forms](placeholder-becomes-key.md).
 

@@ -20,7 +20,7 @@ const (
 	maxResumes = 32
 	// maxResumesHere bounds the resumes of one completion at one gateway within a window.
 	maxResumesHere = 4
-	// maxResumedIDs bounds the memory for that count, to about 12 MB.
+	// maxResumedIDs bounds the memory for that count, to about 18 MB.
 	maxResumedIDs = 1 << 17
 )
 
@@ -42,11 +42,34 @@ func (l *Ledger) IsReplay(place *Place, brought Receipt, now clock.Time) bool {
 	if !brought.Signed {
 		return place.ticketed && l.tries.at(place).starts >= maxResumesHere
 	}
-	return brought.expired() || int(place.Resumes)-place.Tokens > maxResumes || l.resumes.at(place).starts >= maxResumesHere
+	return brought.expired() || int(place.Resumes)-place.Tokens > maxResumes || l.resumes.at(place).spent()
 }
 
 // Add counts a privileged resume that was accepted.
 func (l *Ledger) Add(place *Place) { l.resumes.add(place) }
+
+// AddRun counts what stages computed for such a resume, which has ended with so many tokens.
+// If it inherited an earlier stream's results, those cost nothing.
+func (l *Ledger) AddRun(id ID, seen, tokens int, inherited bool) {
+	c := cmp.Or(l.resumes.current[id], l.resumes.previous[id])
+	if c == (count{}) || tokens == seen {
+		return
+	}
+	from, to := int32(seen), int32(tokens)
+	if inherited {
+		from = max(from, c.held)
+	}
+	switch {
+	case to > c.furthest:
+		c.computed, c.furthest = c.computed+to-from, to
+	case to > from && !inherited: // it gave nothing new, and the state of the whole answer was rebuilt for that
+		c.computed += to
+	case to > from:
+		c.computed += to - from
+	}
+	c.held = max(from, to)
+	l.resumes.current[id] = c
+}
 
 // AddTry counts any other request that was accepted, if it has a ticket.
 func (l *Ledger) AddTry(place *Place) {
@@ -66,7 +89,16 @@ type counts struct {
 }
 
 // count has a completion's starts, and the most tokens that any of them had seen.
-type count struct{ starts, tokens int32 }
+type count struct {
+	starts, tokens int32
+	// Its runs have had so many tokens computed. furthest is the end of the longest, and held that of the stages' results.
+	computed, furthest, held int32
+}
+
+// spent is also true once the answer has been computed several times over, as from each of its cursors in turn.
+func (c count) spent() bool {
+	return c.starts >= maxResumesHere || c.computed > maxResumesHere*c.furthest
+}
 
 func (c *counts) age(now clock.Time) {
 	if c.current == nil || now-c.turnedAt > Window {
@@ -82,7 +114,8 @@ func (c *counts) hasRoom() bool { return len(c.current) < maxResumedIDs }
 func (c *counts) at(place *Place) count {
 	last := cmp.Or(c.current[place.ID], c.previous[place.ID])
 	gained := max(int32(place.Tokens)-last.tokens, 0)
-	return count{starts: max(last.starts-gained, 0), tokens: last.tokens + gained}
+	last.starts, last.tokens = max(last.starts-gained, 0), last.tokens+gained
+	return last
 }
 
 func (c *counts) add(place *Place) {
