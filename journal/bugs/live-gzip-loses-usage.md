@@ -10,4 +10,4 @@
 
 **Test.** `TestLinesOutliveACollectorThatReadsAndLaterRemoves`.
 
-**Cost.** A live file that is removed is stored twice, and passes through memory. Someone who sums each collection by itself now counts its lines twice. A file that cannot be read back, since it was emptied in place or removed by another client of a network's disk, gets only its unsynced lines written again.
+**Cost.** A live file that is removed is stored twice, and passes through memory. Someone who sums each collection by itself now counts its lines twice. A file that cannot be read back needed [another fix](emptied-usage-file-loses-lines.md).

@@ -20,8 +20,8 @@ const (
 	fileSuffix     = ".jsonl"
 	// An empty file named usage-dropped-LINES-ID.jsonl tells of lines that an exit lost. A full disk still has room for a name.
 	droppedPrefix = filePrefix + "dropped-"
-	// fileBytes is the size past which a new file is begun.
-	fileBytes = 64 << 20
+	// fileBytes is the size past which a new file is begun. The live file's lines stay in memory too.
+	fileBytes = 16 << 20
 	// Another account of the gateway's group may collect the files.
 	fileMode, folderMode = 0o640, 0o750
 )
@@ -39,13 +39,15 @@ type disk interface {
 
 // folder is one gateway's files.
 type folder struct {
-	dir          string
-	snapshot     string
-	file         *os.File // may be nil
-	hour         string
-	size, synced int64
+	dir      string
+	snapshot string
+	file     *os.File // may be nil
+	hour     string
+	// lines is what the file should have. A collector may empty or remove the file itself at any time.
+	lines  []byte
+	synced int
 	// placed is the size that the file had when it was last seen under its name.
-	placed int64
+	placed int
 	// rescued has the lines that a collector may have missed, until they are in a file again.
 	rescued []byte
 }
@@ -59,10 +61,8 @@ func randomName() string { return rand.Text()[:12] }
 func (f *folder) newName() string { return filePrefix + f.hour + "-" + randomName() + fileSuffix }
 
 func (f *folder) append(lines []byte) error {
-	if err := f.checkFile(); err != nil {
-		return err
-	}
-	if hour := time.Now().UTC().Format("20060102T15Z"); hour != f.hour || f.size >= fileBytes || f.file == nil {
+	f.checkFile()
+	if hour := time.Now().UTC().Format("20060102T15Z"); hour != f.hour || len(f.lines) >= fileBytes || f.file == nil {
 		if err := f.beginFile(hour); err != nil {
 			return err
 		}
@@ -71,38 +71,29 @@ func (f *folder) append(lines []byte) error {
 	if _, err := f.file.Write(lines); err != nil {
 		return f.rewind(err)
 	}
-	f.size += int64(len(lines))
-	return f.checkFile()
+	f.lines = append(f.lines, lines...)
+	f.checkFile()
+	return nil
 }
 
-// checkFile lets go of the file once whoever collects the files has moved, removed or emptied it.
-func (f *folder) checkFile() error {
+// checkFile lets go of the file once a collector has moved, removed or emptied it, and keeps the lines that the collector
+// may have missed. Unless it was only moved, that is all of them: a collector reads first, and discards at any time after.
+func (f *folder) checkFile() {
 	if f.file == nil {
-		return nil
+		return
 	}
-	ours, _ := f.file.Stat()
-	named, _ := os.Stat(f.file.Name())
-	if !os.SameFile(ours, named) || ours.Size() != f.size {
-		return f.rescue()
+	ours, err := f.file.Stat()
+	isWhole := err == nil && ours.Size() == int64(len(f.lines))
+	if named, _ := os.Stat(f.file.Name()); isWhole && os.SameFile(ours, named) {
+		f.placed = len(f.lines)
+		return
 	}
-	f.placed = f.size
-	return nil
-}
-
-// rescue closes a file that was collected, and keeps the lines that its collector may have missed. If the file was
-// removed, that is all of them: gzip, or a move to another disk, reads first and removes at any time after.
-func (f *folder) rescue() error {
-	defer f.closeFile()
-	var from int64
-	if info, err := f.file.Stat(); err == nil && info.Sys().(*syscall.Stat_t).Nlink > 0 && info.Size() >= f.size && f.file.Sync() == nil {
-		from = f.placed
+	missed := f.lines
+	if isWhole && ours.Sys().(*syscall.Stat_t).Nlink > 0 && f.file.Sync() == nil {
+		missed = missed[f.placed:]
 	}
-	lines := make([]byte, f.size-from)
-	if _, err := f.file.ReadAt(lines, from); err != nil {
-		return fmt.Errorf("%s was taken away, and cannot be read back: %w", f.file.Name(), err)
-	}
-	f.rescued = append(f.rescued, lines...)
-	return nil
+	f.rescued = append(f.rescued, missed...)
+	f.closeFile()
 }
 
 // saveRescued gives the rescued lines a file that appears whole and never grows, so none is rescued twice.
@@ -119,18 +110,23 @@ func (f *folder) saveRescued() error {
 
 func (f *folder) closeFile() {
 	_ = f.file.Close() // it has nothing unsaved
-	f.file, f.size, f.synced, f.placed = nil, 0, 0, 0
+	f.file, f.lines, f.synced, f.placed = nil, nil, 0, 0
 }
 
-// endFile renames the file. A collector that read it while it still grew can then no longer remove it.
+// endFile replaces the file by a copy, which a collector that read it while it still grew can neither remove nor empty.
 func (f *folder) endFile() error {
 	if err := f.sync(); err != nil || f.file == nil {
 		return err
 	}
-	if err := os.Rename(f.file.Name(), filepath.Join(f.dir, f.newName())); errors.Is(err, fs.ErrNotExist) {
-		return f.rescue()
+	defer f.closeFile()
+	if f.publish(f.newName(), f.lines) == nil {
+		_ = os.Remove(f.file.Name()) // lines that are there twice change no sum
+		return nil
 	}
-	f.closeFile() // not every file system can rename
+	// A full disk still has room for a name.
+	if err := os.Rename(f.file.Name(), filepath.Join(f.dir, f.newName())); errors.Is(err, fs.ErrNotExist) {
+		f.rescued = append(f.rescued, f.lines...)
+	}
 	return nil
 }
 
@@ -149,8 +145,8 @@ func (f *folder) beginFile(hour string) (err error) {
 }
 
 func (f *folder) sync() error {
-	if err := f.checkFile(); err != nil || f.synced == f.size {
-		return err
+	if f.checkFile(); f.synced == len(f.lines) {
+		return nil
 	}
 	if err := f.file.Sync(); err != nil {
 		return f.rewind(err)
@@ -158,16 +154,16 @@ func (f *folder) sync() error {
 	if f.synced == 0 {
 		f.syncNames()
 	}
-	f.synced = f.size
+	f.synced = len(f.lines)
 	return nil
 }
 
 // rewind takes back what may be torn or unsaved.
 func (f *folder) rewind(cause error) error {
-	if info, err := f.file.Stat(); err == nil && info.Size() > f.synced {
-		_ = f.file.Truncate(f.synced) // or else the file is no longer intact
+	if info, err := f.file.Stat(); err == nil && info.Size() > int64(f.synced) {
+		_ = f.file.Truncate(int64(f.synced)) // or else the file is no longer intact
 	}
-	f.size, f.placed = f.synced, min(f.placed, f.synced)
+	f.lines, f.placed = f.lines[:f.synced], min(f.placed, f.synced)
 	return cause
 }
 
@@ -182,7 +178,7 @@ func (f *folder) create(name string) (*os.File, error) {
 	if err := os.MkdirAll(f.dir, folderMode); err != nil {
 		return nil, err
 	}
-	return os.OpenFile(filepath.Join(f.dir, name), os.O_RDWR|os.O_CREATE|os.O_TRUNC|os.O_APPEND, fileMode)
+	return os.OpenFile(filepath.Join(f.dir, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_APPEND, fileMode)
 }
 
 func (f *folder) replaceSnapshot(snapshot []byte) error {

@@ -3,6 +3,7 @@ package usage
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -83,6 +84,17 @@ func TestFilesMayBeCollectedWhileTheyAreWritten(t *testing.T) {
 }
 
 func TestLinesOutliveACollectorThatReadsAndLaterRemoves(t *testing.T) {
+	collectLate(t, func(file *os.File) error { return ignoreAbsence(os.Remove(file.Name())) })
+}
+
+// logrotate's copytruncate does this, through the descriptor that it read from.
+func TestLinesOutliveACollectorThatReadsAndLaterEmpties(t *testing.T) {
+	collectLate(t, func(file *os.File) error { return file.Truncate(0) })
+}
+
+// collectLate saves a line after a collector has read the live file, and before it discards that.
+func collectLate(t *testing.T, discard func(*os.File) error) {
+	t.Helper()
 	for name, meanwhile := range map[string]func(*Log){
 		"nothing":     func(*Log) {},
 		"checkpoints": func(*Log) { time.Sleep(time.Minute) },
@@ -95,12 +107,15 @@ func TestLinesOutliveACollectorThatReadsAndLaterRemoves(t *testing.T) {
 			begin(l, 1, "a")(openai.Completed)
 			synctest.Wait()
 			files, _ := filepath.Glob(dir + "/*")
-			read, err := os.ReadFile(files[0])
+			file, err := os.OpenFile(files[0], os.O_RDWR, 0)
+			must(t, err)
+			defer file.Close()
+			read, err := io.ReadAll(file)
 			must(t, err)
 			begin(l, 2, "a")(openai.Completed)
 			meanwhile(l)
 			synctest.Wait()
-			must(t, ignoreAbsence(os.Remove(files[0])))
+			must(t, discard(file))
 			time.Sleep(2 * checkpointInterval)
 			if got := sumOf(t, dir, folderWith(t, "collected.jsonl", string(read))); got.Rows[0].Requests != 2 {
 				t.Errorf("with %s in between: %+v", name, got)
