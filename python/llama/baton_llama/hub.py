@@ -8,7 +8,7 @@ from pathlib import Path
 
 import httpx
 import huggingface_hub as hub
-from huggingface_hub.errors import CachedRepoTreeNotFoundError, HFValidationError
+from huggingface_hub.errors import CachedRepoTreeNotFoundError, HFValidationError, OfflineModeIsEnabled
 
 from .folder import Folder, Weights
 
@@ -74,7 +74,7 @@ def commit_of(name: str, revision: str | None) -> str:
 
 def download(name: str, commit: str, patterns: Sequence[str]) -> Path:
     with explained(name):
-        local = hub.is_offline_mode() or not can_list(name, commit)
+        local = not can_list(name, commit) or hub.is_offline_mode()
         return Path(
             hub.snapshot_download(
                 name, revision=commit, allow_patterns=list(patterns), local_files_only=local
@@ -89,10 +89,12 @@ def can_list(name: str, commit: str) -> bool:
     except CachedRepoTreeNotFoundError:
         try:
             hub.model_info(name, revision=commit, timeout=TIMEOUT)
-        except httpx.HTTPError as error:
+        except (httpx.HTTPError, OfflineModeIsEnabled) as error:
             # The cache also notes the files that a commit lacks. Any other may only be unfetched.
-            if any(hub.try_to_load_from_cache(name, file, revision=commit) is None for file in ALWAYS_ASKED):
-                raise
+            for file in ALWAYS_ASKED:
+                if hub.try_to_load_from_cache(name, file, revision=commit) is None:
+                    print(f"The cache lacks {file} of {name}", file=sys.stderr)
+                    raise
             print(f"Using only the cached files of {name}, since the Hub failed: {error}", file=sys.stderr)
             return False
     return True

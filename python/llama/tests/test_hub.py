@@ -110,12 +110,16 @@ def test_a_cache_that_lacks_unread_files_serves_the_same_version(
     assert start_stage(NEW) == cached
 
 
-def test_a_partial_cache_is_no_version_while_the_hub_is_down(hub: Hub) -> None:
+@pytest.mark.parametrize("offline", [False, True])
+def test_a_partial_cache_is_no_version_while_the_hub_is_down(
+    hub: Hub, monkeypatch: pytest.MonkeyPatch, offline: bool
+) -> None:
     (hub.commits[NEW] / "generation_config.json").write_text("{}")
     for file in hub.commits[NEW].iterdir():
         if file.name != "generation_config.json":
             huggingface_hub.hf_hub_download(NAME, file.name, revision=NEW)
     hub.reachable = False
+    monkeypatch.setattr(constants, "HF_HUB_OFFLINE", offline)
     with pytest.raises(ValueError, match="the Hub cannot be reached"):
         start_stage(NEW)
 
