@@ -61,13 +61,10 @@ func (c *cordonCommand) cordon(ctx context.Context, target *target, stdout io.Wr
 		return nil, fmt.Errorf("no gateway answers: %w", census.Silent[0])
 	}
 	controls, err := control.Update(ctx, target.directory, census.Newest, func(controls *control.Controls) error {
-		if slices.Contains(controls.Cordons, place) {
-			return nil
-		}
-		if err := checkCordon(target.report, census, place, *controls); err != nil && !c.Force {
+		if err := checkCordon(target.report, census, place, *controls); err != nil && !c.Force && !slices.Contains(controls.Cordons, place) {
 			return err
 		}
-		controls.Cordons = append(controls.Cordons, place)
+		controls.SetCordon(place, true)
 		return nil
 	})
 	if err != nil {
@@ -139,7 +136,7 @@ func (c *uncordonCommand) Run(ctx context.Context, stdout io.Writer) error {
 		if len(there)+len(census.There) == 0 && !slices.Contains(controls.Cordons, place) {
 			return fmt.Errorf("%w, and it is not cordoned", unknownPlace(target.report, place))
 		}
-		controls.Cordons = slices.DeleteFunc(controls.Cordons, func(p control.Place) bool { return p == place })
+		controls.SetCordon(place, false)
 		return nil
 	})
 	if err != nil {

@@ -52,11 +52,7 @@ func (c *shareCommand) set(ctx context.Context, target *target) (map[string]floa
 		return nil, err
 	}
 	controls, err := control.Update(ctx, target.directory, census.Newest, func(controls *control.Controls) error {
-		shares := map[string]float64{}
-		maps.Copy(shares, controls.Shares)
-		err := c.change(shares, target.report)
-		controls.SetShares(shares, modelsByVersion(target.report))
-		return err
+		return c.change(controls, target.report)
 	})
 	if err != nil {
 		return nil, err
@@ -67,13 +63,16 @@ func (c *shareCommand) set(ctx context.Context, target *target) (map[string]floa
 	return controls.Shares, nil
 }
 
-func (c *shareCommand) change(shares map[string]float64, report status.Report) error {
+func (c *shareCommand) change(controls *control.Controls, report status.Report) error {
+	shares := map[string]float64{}
+	maps.Copy(shares, controls.Shares)
 	for _, version := range c.Clear {
 		version = strings.ToLower(strings.TrimSpace(version))
 		if _, set := shares[version]; !set {
 			return fmt.Errorf("%q has no share to clear", version)
 		}
 		delete(shares, version)
+		controls.DecideShare(version)
 	}
 	models := modelsByVersion(report)
 	for _, share := range c.Shares {
@@ -82,6 +81,7 @@ func (c *shareCommand) change(shares map[string]float64, report status.Report) e
 				share.version, cmp.Or(strings.Join(slices.Sorted(maps.Keys(models)), ", "), "none"))
 		}
 		shares[share.version] = share.percent
+		controls.DecideShare(share.version)
 	}
 	totals := map[string]float64{}
 	for version, model := range models {
@@ -92,6 +92,7 @@ func (c *shareCommand) change(shares map[string]float64, report status.Report) e
 			return fmt.Errorf("the shares of %s would add up to %.6g%%: lower or --clear the others in the same command", model, totals[model])
 		}
 	}
+	controls.SetShares(shares, models)
 	return needControls(report)
 }
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestChangesToAnEmptiedDirectoryAreAddedToTheEarlierOnes`.
 
-**Cost.** Up to 900 bytes. Such a join keeps every cordon of either side, so it can undo an `uncordon`, which then says so if it can reach a gateway.
+**Cost.** Up to 900 bytes. That join kept every setting of either side, which was [another bug](change-on-restored-directory-undoes-share.md).

@@ -52,6 +52,18 @@ type Controls struct {
 	Models map[string]string `json:"models,omitempty"`
 	// Earlier has the last serials that this value was made from, in rising order. An empty directory's is 0.
 	Earlier []int64 `json:"earlier,omitempty"`
+	// Decided has the serial at which each setting was last set or removed, for the latest ones. Earlier releases stored none.
+	Decided map[string]int64 `json:"decided,omitempty"`
+}
+
+// SetCordon records a command's word on a place, also if that changes nothing.
+func (c *Controls) SetCordon(place Place, cordoned bool) {
+	c.decide(place.String())
+	if !cordoned {
+		c.Cordons = slices.DeleteFunc(c.Cordons, func(p Place) bool { return p == place })
+	} else if !slices.Contains(c.Cordons, place) {
+		c.Cordons = append(c.Cordons, place)
+	}
 }
 
 // Cordoned reports whether some cordon covers a process.

@@ -27,7 +27,7 @@ func update(t *testing.T, store *memory.Directory, change func(*Controls) error)
 
 func cordon(host string) func(*Controls) error {
 	return func(c *Controls) error {
-		c.Cordons = append(c.Cordons, Place{Host: host})
+		c.SetCordon(Place{Host: host}, true)
 		return nil
 	}
 }

@@ -26,7 +26,7 @@ type Follower struct {
 }
 
 // RecallMoved takes the controls that the gateway had from a directory at other addresses. They count only if the present
-// one turns out to have started empty since, as it is otherwise another cluster's, or has been given them.
+// one turns out to have started empty since, or to share their past. It is otherwise another cluster's.
 func (f *Follower) RecallMoved(moved Controls) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -48,7 +48,7 @@ func (f *Follower) Offer(controls Controls) Controls {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if controls.Serial > f.newest.Serial {
-		if controls.beganAfter(f.moved) {
+		if controls.beganAfter(f.moved) || controls.isKinOf(f.moved) {
 			controls = controls.over(f.moved)
 		}
 		controls, f.moved = controls.over(f.newest), Controls{}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -9,39 +10,82 @@ import (
 // A directory that has lost the controls may take a change before any gateway has put them back.
 // That value has the higher serial, but must not replace what its author never saw.
 
-// maxEarlier is how many serials a value remembers, and so how many changes may come before a fork is noticed.
-const maxEarlier = 64
+const (
+	// maxEarlier is how many serials a value remembers, and so how many changes may come before a fork is noticed.
+	maxEarlier = 64
+	// maxDecided is how many settings have a date. The others count as older than those.
+	maxDecided = 128
+)
+
+func (c Controls) nextSerial() int64 { return max(c.Serial+1, time.Now().UnixMilli()) }
+
+func (c *Controls) decide(setting string) {
+	c.Decided = latest(c.Decided, map[string]int64{setting: c.nextSerial()})
+}
+
+func latest(first, second map[string]int64) map[string]int64 {
+	both := union(first, second)
+	for setting, serial := range first {
+		both[setting] = max(both[setting], serial)
+	}
+	newestFirst := slices.SortedFunc(maps.Keys(both), func(a, b string) int { return cmp.Or(cmp.Compare(both[b], both[a]), cmp.Compare(a, b)) })
+	for _, setting := range newestFirst[min(len(both), maxDecided):] {
+		delete(both, setting)
+	}
+	return both
+}
 
 // succeed gives the controls a new serial, as the successors of themselves and of some others.
 func (c *Controls) succeed(others ...int64) {
 	earlier := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Earlier, others, []int64{c.Serial}))))
-	c.Earlier, c.Serial = earlier[max(len(earlier)-maxEarlier, 0):], max(c.Serial+1, time.Now().UnixMilli())
+	c.Earlier, c.Serial = earlier[max(len(earlier)-maxEarlier, 0):], c.nextSerial()
 }
 
 // beganAfter reports whether the controls stem from an empty directory, whose first change came after some others' last.
 func (c Controls) beganAfter(others Controls) bool {
-	serials := append(slices.Clip(c.Earlier), c.Serial)
+	serials := c.serials()
 	return len(serials) > 1 && serials[0] == 0 && serials[1] > others.Serial
 }
 
-// over returns what is to replace older controls: these, with the older ones' settings if they were made without them.
+// isKinOf reports whether two values have a change in common, and so are of one cluster.
+func (c Controls) isKinOf(others Controls) bool {
+	return slices.ContainsFunc(c.serials(), func(serial int64) bool { return serial != 0 && slices.Contains(others.serials(), serial) })
+}
+
+func (c Controls) serials() []int64 { return append(slices.Clip(c.Earlier), c.Serial) }
+
+// over returns what is to replace two values: the newer one, unless it was made without the older.
+// Each setting is then as the later word on it has it.
 func (c Controls) over(older Controls) Controls {
-	if len(c.Earlier) == 0 || older.Serial < c.Earlier[0] || slices.Contains(c.Earlier, older.Serial) {
+	if older.Serial > c.Serial {
+		c, older = older, c
+	}
+	if len(c.Earlier) == 0 || older.Serial < c.Earlier[0] || slices.Contains(c.serials(), older.Serial) {
 		return c
 	}
-	joined := c
-	joined.Shares, joined.Ranges = older.Shares, older.Ranges // and the newer shares are a change to those
-	models := union(older.Models, c.Models)
-	joined.SetShares(fit(union(older.Shares, c.Shares), c.Shares, models), models)
-	for _, place := range older.Cordons {
-		if !slices.Contains(c.Cordons, place) {
-			joined.Cordons = append(slices.Clip(joined.Cordons), place)
+	olderWins := func(setting string, isInNewer bool) bool {
+		return older.Decided[setting] > c.Decided[setting] || !isInNewer && c.Decided[setting] == 0
+	}
+	joined := Controls{Serial: c.Serial, Earlier: c.Earlier, Decided: latest(older.Decided, c.Decided)}
+	for _, place := range slices.Concat(c.Cordons, older.Cordons) {
+		cordoned := slices.Contains(c.Cordons, place)
+		if olderWins(place.String(), cordoned) {
+			cordoned = slices.Contains(older.Cordons, place)
+		}
+		if cordoned && !slices.Contains(joined.Cordons, place) {
+			joined.Cordons = append(joined.Cordons, place)
 		}
 	}
-	if len(joined.Cordons) == len(c.Cordons) && len(joined.Shares) == len(c.Shares) {
-		return c
+	ofOlder, ofNewer := maps.Clone(older.Shares), maps.Clone(c.Shares)
+	maps.DeleteFunc(ofOlder, func(version string, _ float64) bool { return !olderWins(version, has(c.Shares, version)) })
+	maps.DeleteFunc(ofNewer, func(version string, _ float64) bool { return olderWins(version, true) })
+	joined.Shares, joined.Ranges = older.Shares, older.Ranges // and the newer shares are a change to those
+	models := union(older.Models, c.Models)
+	joined.SetShares(fit(union(ofOlder, ofNewer), ofNewer, models), models)
+	if slices.Equal(joined.Cordons, c.Cordons) && maps.Equal(joined.Shares, c.Shares) && maps.Equal(joined.Decided, c.Decided) {
+		return c // or gateways that made the same join would go on joining each other's
 	}
-	joined.succeed(append(slices.Clip(older.Earlier), older.Serial)...)
+	joined.succeed(older.serials()...)
 	return joined
 }
 

@@ -24,6 +24,9 @@ func (c *Controls) SetShares(shares map[string]float64, running map[string]strin
 	c.Shares, c.Ranges, c.Models = shares, ranges, models
 }
 
+// DecideShare records that a command has set or cleared a version's share, also if that changes nothing.
+func (c *Controls) DecideShare(version string) { c.decide(version) }
+
 // fit lowers the shares of all but some firm versions, until no model has over 100%. A version of no known model may be of any.
 func fit[V any](shares map[string]float64, firm map[string]V, models map[string]string) map[string]float64 {
 	fitted := maps.Clone(shares)
