@@ -21,9 +21,5 @@ func punchHole(file *os.File, offset, bytes int64) error {
 	})
 }
 
-// writeBack waits for the writes that it began before, and begins the rest. The pages stay in the cache.
-func writeBack(file *os.File) error {
-	return control(file, func(descriptor int) error {
-		return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
-	})
-}
+// writeBack also empties the device's cache, which would otherwise fall to the next who syncs. The pages stay in memory.
+func writeBack(file *os.File) error { return control(file, unix.Fdatasync) }

@@ -18,10 +18,6 @@ import (
 // turnBytes is how much is moved before the process's one thread is offered to its sockets.
 const turnBytes = 256 << 10
 
-// maxDirty is how much the kernel may have yet to write. Left alone, it gathers gigabytes for 30 s and then
-// writes them at once, and whoever else syncs a file on that disk waits for seconds.
-const maxDirty = 8 << 20
-
 // File implements store.SharedDisk.
 type File struct {
 	file          *os.File
@@ -32,7 +28,8 @@ type File struct {
 	reads, writes lane
 	calls         chan func()   // see onDisk
 	written       chan struct{} // gets a value after a write
-	dirty         int           // bytes since the last writeBack; it belongs to the goroutine that writes
+	window        window
+	writeBack     func(*os.File) error
 
 	mu       sync.Mutex
 	answers  []func(now clock.Time) // of reads that have ended
@@ -71,7 +68,7 @@ func Create(dir string) (*File, error) {
 func newFile(file *os.File, measure func(*os.File) (usage, error)) *File {
 	f := &File{file: file, measure: measure, reads: lane{wake: make(chan struct{}, 1)}, writes: lane{wake: make(chan struct{}, 1)}}
 	f.calls, f.written = make(chan func()), make(chan struct{}, 1)
-	f.secrecy = newSecrecy()
+	f.secrecy, f.window.size, f.writeBack = newSecrecy(), minWindow, writeBack
 	f.limit.Store(math.MaxInt64)
 	f.lookAtDisk()
 	return f
@@ -147,7 +144,7 @@ func (f *File) Write(transfers []store.Transfer, done func(now clock.Time)) {
 			if refusal == nil {
 				_, t.Err = f.file.WriteAt(f.secrecy.seal(t.Offset, t.Bytes), t.Offset)
 			}
-			f.dirty += len(t.Bytes)
+			f.pace(len(t.Bytes))
 			f.writes.count(len(t.Bytes))
 		}
 		select {
@@ -155,10 +152,6 @@ func (f *File) Write(transfers []store.Transfer, done func(now clock.Time)) {
 		default:
 		}
 		f.do(done)
-		if f.dirty >= maxDirty {
-			f.dirty = 0
-			f.onDisk(func() { _ = writeBack(f.file) }) // a chunk that did not reach the disk fails its checksum
-		}
 	})
 }
 
