@@ -71,13 +71,19 @@ type request struct {
 	day                    int32
 	prompt, cached, output uint32
 	// naming ranks the line that gave the key: the furthest that knew it, and 0 if none did.
-	naming   uint32
+	naming uint32
+	// computed is the most of the prompt that any line with no token has computed.
+	computed uint32
 	progress progress
+	failed   bool // at any gateway
 }
 
 func requestOf(l *line) request {
 	who := unique.Make(payer{l.Key, l.Tier})
-	r := request{who, int32(l.Accepted.Unix() / secondsPerDay), l.PromptTokens, l.CachedTokens, l.OutputTokens, 0, ended}
+	r := request{
+		payer: who, day: int32(l.Accepted.Unix() / secondsPerDay), progress: ended,
+		prompt: l.PromptTokens, cached: l.CachedTokens, output: l.OutputTokens, computed: l.ComputedTokens,
+	}
 	switch l.Outcome {
 	case dropped:
 		r.progress, r.output = noRequest, l.Lines
@@ -85,13 +91,9 @@ func requestOf(l *line) request {
 		r.progress = unended
 	case openai.Completed:
 		r.progress = completed
+	case openai.Failed:
+		r.failed, r.computed = true, 0
 	default:
-	}
-	if !r.answered() {
-		r.prompt, r.cached = l.ComputedTokens, 0
-		if l.Outcome == openai.Failed {
-			r.prompt = 0
-		}
 	}
 	if !l.KeyUnknown {
 		r.naming = r.output*uint32(completed+1) + uint32(r.progress)
@@ -99,8 +101,21 @@ func requestOf(l *line) request {
 	return r
 }
 
-// answered is false for a request that ended before its first token. Its prompt is then only the part that was computed.
+// answered is false for a request that ended before its first token.
 func (r request) answered() bool { return r.output > 0 || r.progress == completed }
+
+// billed applies the rules that need all of a request's lines.
+func (r request) billed() request {
+	switch {
+	case !r.answered() && r.failed:
+		r.prompt, r.cached = 0, 0
+	case !r.answered():
+		r.prompt, r.cached = r.computed, 0
+	case r.computed > 0:
+		r.cached = min(r.cached, r.prompt-min(r.computed, r.prompt))
+	}
+	return r
+}
 
 // isPast leaves no tie that could make a sum depend on the order of the files.
 func (r request) isPast(other request) bool {
@@ -119,9 +134,7 @@ func merge(further, other request) request {
 	if other.naming > further.naming {
 		further.payer, further.naming = unique.Make(payer{other.payer.Value().key, further.payer.Value().tier}), other.naming
 	}
-	if !other.answered() && other.prompt > 0 {
-		further.cached = min(further.cached, further.prompt-min(other.prompt, further.prompt))
-	}
+	further.computed, further.failed = max(further.computed, other.computed), further.failed || other.failed
 	if other.output == 0 {
 		return further
 	}
@@ -233,7 +246,7 @@ func (l *ledger) sum() Report {
 				report.Dropped += uint64(r.output)
 				continue
 			}
-			if !r.answered() && r.prompt == 0 {
+			if r = r.billed(); !r.answered() && r.prompt == 0 {
 				report.Unanswered++
 				continue
 			}

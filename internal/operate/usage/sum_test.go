@@ -170,18 +170,32 @@ func TestAPromptThatWasComputedIsPaidForOnce(t *testing.T) {
 	left.ComputedTokens = 80
 	failed := left
 	failed.Outcome = openai.Failed
-	for text, want := range map[string][2]uint64{
-		string(left.appendTo(nil)):                   {80, 0},
-		string(failed.appendTo(nil)):                 {0, 0},
-		string(resumed.appendTo(left.appendTo(nil))): {100, 20},
-		string(left.appendTo(resumed.appendTo(nil))): {100, 20},
+	crashed, cut := left, left
+	crashed.Outcome, cut.Outcome, cut.ComputedTokens = running, openai.Cut, 0
+	for _, c := range []struct {
+		lines []line
+		want  [2]uint64
+	}{
+		{[]line{left}, [2]uint64{80, 0}},
+		{[]line{failed}, [2]uint64{0, 0}},
+		{[]line{left, resumed}, [2]uint64{100, 20}},
+		{[]line{crashed, cut}, [2]uint64{80, 0}},
+		{[]line{crashed, cut, failed}, [2]uint64{0, 0}},
+		{[]line{crashed, cut, resumed}, [2]uint64{100, 20}},
+		{[]line{crashed, failed, resumed}, [2]uint64{100, 20}},
 	} {
-		var got [2]uint64
-		for _, row := range sumOf(t, folderWith(t, "usage.jsonl", text)).Rows {
-			got = [2]uint64{row.PromptTokens, row.CachedTokens}
-		}
-		if got != want {
-			t.Errorf("%s: got %v, want %v", text, got, want)
+		for first := range c.lines {
+			var text []byte
+			for _, l := range slices.Concat(c.lines[first:], c.lines[:first]) {
+				text = l.appendTo(text)
+			}
+			var got [2]uint64
+			for _, row := range sumOf(t, folderWith(t, "usage.jsonl", string(text))).Rows {
+				got = [2]uint64{row.PromptTokens, row.CachedTokens}
+			}
+			if got != c.want {
+				t.Errorf("%s: got %v, want %v", text, got, c.want)
+			}
 		}
 	}
 }
