@@ -296,3 +296,11 @@ func TestStartNamesWhatIsWrong(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemberKeepsItsOwnListOfPeers(t *testing.T) {
+	t.Parallel()
+	all, endpoints := configs(t, 1, nil)
+	start(t, all[0])
+	all[0].Peers["another"] = must(testbed.FreeAddress()) // a member with this list would wait for it
+	awaitServing(t, open(t, endpoints, nil), 1)
+}
