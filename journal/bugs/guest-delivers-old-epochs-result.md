@@ -19,4 +19,11 @@ A gateway that does know of the successor invites no stage for that name. If it 
 
 Each such result was computed while its epoch's lease ran, and is sent under a lease that runs. That is also how a stage that drains leaves its results to the next epoch of its name.
 
+**What was tried against this.** A result that exists is delivered, computed again or dropped. Waiting only puts that choice off, and the last two break the first rule: no step twice, and no token dropped.
+
+- A stage that starts anew to become a guest was built, and run on real processes. No old result was accepted, and 16 steps ran again on healthy stages.
+- A stage could start anew only if its jurors are silent, and not known to have exited. But gateways whose machines lose power are silent too, so steps would run again in runs with no successor. This and the rest were argued.
+- It could take the guest's name just before its lease ends. The same results would arrive at the same time, so that changes only the words.
+- It could pass its results on while its lease runs. In this run its gateway is dead, and it reaches only stages in the same plight.
+
 **Test.** `TestKnownAGuestDeliversAResultOfItsOldEpoch`.
