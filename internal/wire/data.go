@@ -67,6 +67,8 @@ func (m *Subscribe) fields(c *codec.Codec) {
 type Credit struct {
 	Pair
 	UpTo int
+	// Accepted is how many the reader has.
+	Accepted int
 	// CatchUp asks the source of a copy for all that it has, ahead of other copies.
 	CatchUp bool
 }
@@ -75,6 +77,7 @@ func (*Credit) kind() uint8 { return kindCredit }
 func (m *Credit) fields(c *codec.Codec) {
 	m.Pair.fields(c)
 	c.Count(&m.UpTo)
+	c.Count(&m.Accepted)
 	c.Bool(&m.CatchUp)
 }
 

@@ -23,7 +23,8 @@ type Report struct {
 	// Memory is the holder's limit, and Reserved what its current bindings are expected to grow to.
 	// Held is what all bindings have now, and Kept what the store has of finished turns.
 	Memory, Reserved, Held, Kept int64
-	// Results is what it keeps for resumes and for absent owners. It is no part of Reserved, and cannot make way either.
+	// Results is what it keeps for resumes and for absent owners, and what batch work has yet to send.
+	// It is no part of Reserved, and cannot make way either.
 	Results int64
 	// Loaded is what standbys take of Held: those in the engine, and all if it is Diskless.
 	Loaded int64

@@ -16,6 +16,7 @@ const slackShare = 32
 type batchUse struct {
 	live              int
 	claimed, reserved int64
+	unsent            int64 // as last reported
 }
 
 func (b *binding) isBatch() bool { return b.tier == wire.Batch }
@@ -86,16 +87,31 @@ func (h *Holder) evictBatch(bytes int64, now clock.Time) {
 	}
 }
 
-// forgetPassedLog frees the outputs that have passed every stage, even if a rebuild is reading them again.
-func (h *Holder) forgetPassedLog(b *binding) {
-	passed := b.service.passed
+// passedOn is how many outputs the next stage has had. Only a rebuild would read them again.
+func (b *binding) passedOn() int {
+	passed := max(b.service.passed, b.service.read)
 	if b.in.Cursor > b.known { // its last input is a token, made of all earlier outputs
-		passed = b.in.Cursor - 1
+		passed = max(passed, b.in.Cursor-1)
 	}
+	return min(passed, b.log.Len())
+}
+
+// forgetPassedLog frees those, even if a rebuild is reading them.
+func (h *Holder) forgetPassedLog(b *binding) {
 	if b.owner != nil && !h.isLast() {
-		h.forgetLog(b, min(passed, b.log.Len()))
+		h.forgetLog(b, b.passedOn())
 		h.wantRefill(b)
 	}
+}
+
+// unsentBatchBytes is the memory of batch work that no eviction can free, since those steps would run twice.
+func (h *Holder) unsentBatchBytes() (bytes int64) {
+	for i := 0; h.memory.batch.live > 0 && i < len(h.bindings); i++ {
+		if b := h.bindings[i]; b.isBatch() && b.role == wire.Current && b.refills == nil && b.owner != nil && !b.owner.absent {
+			bytes += int64(b.log.Len()-max(b.passedOn(), b.sent(), b.log.First())) * int64(h.outBytes)
+		}
+	}
+	return bytes
 }
 
 // lendUnused frees the claims of higher tiers that have long had no input. They may be waiting at an earlier

@@ -140,6 +140,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	if fresh {
 		r.weighedAt, r.loaded, r.loads = now, h.loadedBytes(), h.loadTime()
 		r.extras, r.longest = h.finalSizes()
+		h.memory.batch.unsent = h.unsentBatchBytes()
 	}
 	report := h.scheduler.Report(fresh, now)
 	r.exposed, report.CPUWait, report.Loads = report.Exposed, h.cpu.wait, r.loads
@@ -150,7 +151,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Held, report.Kept, report.Loaded = h.capacity()-h.free()-h.store.Spare()-h.memory.batch.claimed, h.store.Kept(), r.loaded
 	report.Batch.Live, report.Batch.Reserved = h.memory.batch.live, h.memory.batch.reserved
 	report.Read = h.readPace
-	report.Results = h.remnants.bytes
+	report.Results = h.remnants.bytes + h.memory.batch.unsent
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining
 	report.Halting, report.Lapsing = h.halting, h.links.NearlyLapsed(now)
 	report.Crowding = h.links.Crowding(now)

@@ -25,6 +25,7 @@ const (
 // service is the life of one launch at a binding, from its first memory to its preemption.
 type service struct {
 	passed       int           // see wire.Bind.Limit
+	read         int           // the most outputs that any reader has accepted
 	waitedBefore time.Duration // see wire.Bind.Waited
 	// The log has grown: first, last, first by a position that is new, and first by a token's. Each is 0 until then.
 	firstAt, lastAt, gainingAt, streamingAt clock.Time

@@ -129,6 +129,9 @@ func (h *Holder) credit(s *link.Session, m *wire.Credit) {
 	for _, f := range feeds {
 		if f.Pair() == m.Pair && f.Link == s {
 			f.Credit = max(f.Credit, m.UpTo)
+			if b != nil && !f.copying {
+				b.service.read = max(b.service.read, m.Accepted)
+			}
 			if m.CatchUp {
 				f.catchUp, f.caughtUp = true, false
 			}

@@ -111,7 +111,7 @@ func (in *Inlet) CatchUp(coder *wire.Coder) {
 func (in *Inlet) Grant(coder *wire.Coder, credit, step int) {
 	if in.Link != nil && credit >= in.credit+step {
 		in.credit = credit
-		coder.Send(in.Link, &wire.Credit{Pair: in.Pair, UpTo: credit})
+		coder.Send(in.Link, &wire.Credit{Pair: in.Pair, UpTo: credit, Accepted: in.Cursor})
 	}
 }
 
