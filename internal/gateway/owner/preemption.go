@@ -50,7 +50,12 @@ func (o *Owner) takePaused(b *Binding, m *wire.Paused) {
 	o.config.Policy.Changed(b.generation)
 }
 
-func (g *Generation) takeSaved(m *wire.Saved) { g.afresh, g.left.keys = true, slices.Clone(m.Keys) }
+// takeSaved keeps the longest list. A stage that saved the stream after its cut has added to the others'.
+func (g *Generation) takeSaved(m *wire.Saved) {
+	if g.afresh = true; len(m.Keys) >= len(g.left.keys) {
+		g.left.keys = slices.Clone(m.Keys)
+	}
+}
 
 // takeVacated lets stages that have lost their state be rebuilt side by side. See handOverStateless.
 func (b *Binding) takeVacated() {

@@ -217,6 +217,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 			h.handBack(b, now)
 		}
 	} else {
+		h.recallNames(o, m)
 		b = h.newBinding(m)
 		h.assign(b, o, m, now)
 		h.startFromStore(b, m, now)

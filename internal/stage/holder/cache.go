@@ -73,7 +73,7 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 }
 
 func (h *Holder) finishRetiring(b *binding, now clock.Time) {
-	if b.owner == nil && (b.saving == nil || b.unloading) && (b.finished || now >= b.retireUntil) {
+	if b.owner == nil && (b.saving == nil || b.unloading) && (b.finished || now >= b.retireUntil || b.isSavedVictim()) {
 		h.shed(b, now)
 	}
 }

@@ -116,6 +116,7 @@ type Holder struct {
 
 	owingNotes []*binding // to their resumes
 	savedNotes savedNotes
+	savedNames savedNames
 
 	draining, halting   bool
 	expected            expected
@@ -162,7 +163,7 @@ func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 		copyWindows: map[*link.Session]*copyWindow{}, unheard: map[*link.Session]clock.Time{},
 		reports: newReports(), memory: memory{wanted: config.Memory, largest: config.Memory}, expected: expected{},
 	}
-	h.savedNotes.byChunk = map[*store.Chunk]*chunkNotes{}
+	h.savedNotes.byChunk, h.savedNames = map[*store.Chunk]*chunkNotes{}, savedNames{}
 	h.inputPool, h.logPool = blocks.NewPool(h.inBytes), blocks.NewPool(h.outBytes)
 	h.store = store.New(store.Config{
 		ChunkBytes: h.chunkPositions * h.copyBytes, Disk: config.Disk, DiskBytes: diskPerMemory * config.Memory, Changed: h.storeChanged,
@@ -346,6 +347,7 @@ func (h *Holder) Tick(now clock.Time) {
 		h.giveUpOnSlowReads(now)
 		h.retrySaves()
 		h.countSavedNotes()
+		h.savedNames.expire(now)
 		h.applyLimit()
 		h.reload(now)
 	}

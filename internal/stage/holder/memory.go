@@ -376,8 +376,8 @@ func (h *Holder) shedRetired(bytes int64, upTo wire.Tier, now clock.Time) {
 		if b.tier > upTo {
 			continue
 		}
-		if h.free() < bytes && !b.handedOff && now >= b.service.saveUntil {
-			h.shed(b, now)
+		if h.free() < bytes && !b.handedOff {
+			h.shedOnceSaved(b, now)
 		}
 	}
 }

@@ -170,10 +170,10 @@ func (h *Holder) preempt(b *binding, rival time.Duration, now clock.Time) {
 	switch {
 	case b.stateless:
 		h.forgetLeftLog(b)
-	case b.owner == nil || b.refills != nil:
-		if now >= b.service.saveUntil {
-			h.handBack(b, now)
-		}
+	case b.owner == nil:
+		h.shedOnceSaved(b, now)
+	case b.refills != nil:
+		h.handBack(b, now)
 	case b.room == 0: // it has only chunks that no disk has taken, and would come back for them
 		h.handBack(b, now)
 	case b.service.askedAt == 0:

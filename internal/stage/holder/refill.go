@@ -18,7 +18,7 @@ import (
 // match the checksums that it has kept. The owner knows nothing of it.
 //
 // A refill copies from the first binding the state of the positions that no reader needs. So a standby
-// that is behind costs every earlier stage only what it lacks.
+// that is behind costs every earlier stage only what it lacks. If the state has been saved and freed, it comes from the store.
 
 // lacksOutputs reports whether a reader needs outputs below a position.
 func (b *binding) lacksOutputs(below int) bool {
@@ -100,7 +100,7 @@ func (h *Holder) refillStart(b *binding) int {
 }
 
 // copiesPrincipal reports whether a binding is a refill that has yet to get all the state that it starts from.
-func (b *binding) copiesPrincipal() bool { return b.refills != nil && b.loading() }
+func (b *binding) copiesPrincipal() bool { return b.refills != nil && b.loading() && b.found == 0 }
 
 // copyPrincipal adds some of that state to the job. If it is gone, the next Tick ends the refill.
 func (h *Holder) copyPrincipal(r *binding, most int) {
@@ -128,6 +128,9 @@ func (h *Holder) startRefill(b *binding, from int, now clock.Time) {
 		r.loadTo, r.in.Cursor, r.workFrom = from, from, from
 		r.inSums = sums{latest: b.inSums.at[from], at: append(r.inSums.at, b.inSums.at[1:from+1]...)}
 		h.record(record.Reused, r, 0, from, uint32(from), now)
+	} else if b.stateless && !b.isolation.Pinned {
+		h.reuseStored(r, b.service.saved.keys, min(b.leastNeeded(), b.in.Cursor), now)
+		r.workFrom = r.in.Cursor
 	}
 	h.claim(r, 1, now)
 	h.schedule(r, now)

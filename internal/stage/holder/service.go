@@ -42,11 +42,10 @@ type service struct {
 
 // noteReturn takes what a Bind says of an earlier preemption.
 func (s *service) noteReturn(m *wire.Bind) {
-	if !m.Returns {
-		return
+	if m.Returns || len(m.Keys) > 0 && m.Keys[len(m.Keys)-1].IsPrivate() { // a resume's heir has only been given the names
+		s.saved.keys = slices.Clone(m.Keys)
 	}
-	s.saved.keys = slices.Clone(m.Keys)
-	if m.Role == wire.Current {
+	if m.Returns && m.Role == wire.Current {
 		s.passed, s.waitedBefore = m.Limit, m.Waited
 	}
 }
@@ -131,6 +130,9 @@ func (h *Holder) isServed(b *binding, waited time.Duration, now clock.Time) bool
 		since, cost = s.gainingAt, min(h.reloadTime(b), savedShare)
 		if waited+cost > almostLate {
 			cost /= 4
+		}
+		if h.config.Stage > 0 { // it works on while it leaves, until it has caught up with the stage before
+			cost -= h.costs.Bulk * time.Duration(max(b.in.Cursor-b.computed(), 0))
 		}
 	}
 	return since != 0 && now-since >= cost

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 // This file has a preempted generation leave its state as a cached prefix, where a rebuild would be a long pause.
 // Its next launch finds that as any request would, and is rebuilt if it has gone.
 
-// worthSaving is the shortest rebuild that a save is made to avoid.
+// worthSaving is the shortest wait that a save is made to avoid. Streams that take turns each wait for the rebuilds of all.
 const worthSaving = time.Second
 
 // keepVictim is how long the chunks can be found. It outlasts a stream's longest wait, since one
@@ -49,10 +50,11 @@ func (h *Holder) reloadTime(b *binding) time.Duration {
 
 // savesVictim reports whether a binding's state would go to the disk if it were preempted now.
 func (h *Holder) savesVictim(b *binding, now clock.Time) bool {
-	if b.role == wire.Current && h.rebuildTime(b) < max(worthSaving, 2*h.reloadTime(b)) { // a standby's engine may never have run
+	least := max(worthSaving/time.Duration(max(h.stats.Live-1, 1)), 2*h.reloadTime(b))
+	if b.role == wire.Current && h.rebuildTime(b) < least { // a standby's engine may never have run
 		return false
 	}
-	return !b.savesForOthers() && h.diskTakes(b, now) && !h.store.Shunned(now)
+	return h.diskTakes(b, now) && !h.store.Shunned(now)
 }
 
 // savesForOthers reports whether a save is under way whose chunks have other names than a preemption would give them.
@@ -63,11 +65,41 @@ func (b *binding) savesForOthers() bool {
 // saveVictim lets a preempted binding keep its memory while it is saved, if that is worth it.
 func (h *Holder) saveVictim(b *binding, keys []wire.Key, now clock.Time) {
 	b.service.saved = savedState{keys: slices.Clone(keys), left: len(keys) > 0}
-	if !h.savesVictim(b, now) {
+	h.savedNames.add(b, now)
+	if h.savesVictim(b, now) {
+		h.saveForReturn(b, now)
+	}
+}
+
+// shedOnceSaved frees the state of a retired binding whose memory is wanted, unless that is on its way to the store.
+func (h *Holder) shedOnceSaved(b *binding, now clock.Time) {
+	if h.saveForResume(b, now); now >= b.service.saveUntil {
+		h.shed(b, now)
+	}
+}
+
+// saveForResume is saveVictim for a stream that has been cut, and whose memory is wanted before its resume has come.
+// It has no owner to name the chunks, so every stage makes the same names.
+func (h *Holder) saveForResume(b *binding, now clock.Time) {
+	waits := b.cut && b.role == wire.Current && !b.dropped && !b.stateless && !b.finished
+	if !waits || b.isBatch() || b.isSavedVictim() || b.pins > 0 || !h.savesVictim(b, now) {
 		return
 	}
+	saved := &b.service.saved
+	for number := len(saved.keys); number < min(b.computed()/h.chunkPositions, wire.MaxKeys); number++ {
+		saved.keys = append(saved.keys, wire.Key(b.tag).Next(fmt.Appendf(nil, "chunk %d of launch %d", number, b.generation)).AsPrivate())
+	}
+	h.savedNames.add(b, now)
+	h.keepCopy(b, saved.keys, keepVictim, now)
+	h.saveForReturn(b, now)
+}
+
+func (h *Holder) saveForReturn(b *binding, now clock.Time) {
+	if b.savesForOthers() { // its own stream goes first
+		h.stopSaving(b, now)
+	}
 	b.service.saveUntil = now + min(h.rebuildTime(b)/2, savedShare)
-	if h.keep(b, keys, keepVictim, now); b.saving == nil {
+	if h.keep(b, b.service.saved.keys, keepVictim, now); b.saving == nil {
 		b.service.saveUntil = 0
 		return
 	}
@@ -104,17 +136,4 @@ func (b *binding) isSavedVictim() bool { return b.service.saveUntil != 0 }
 // The generation's next launch or its heir has the state, and is the one to take over.
 func (b *binding) isSpentVictim(seen int) bool {
 	return (b.service.saved.left || b.replaced) && b.computed() < b.prompt+seen
-}
-
-// passNamesOn is for a resume that has taken a binding over. If that had left, it has only
-// results to give, and the resume must then be launched again to find the state.
-func (h *Holder) passNamesOn(b *binding, saved savedState) {
-	if len(saved.keys) == 0 || b.role != wire.Current {
-		return
-	}
-	b.service.saved = savedState{keys: saved.keys}
-	h.coder.Send(b.owner.link, &wire.Saved{Ref: wire.Ref{Binding: b.id}, Keys: saved.keys})
-	if saved.left {
-		h.coder.Send(b.owner.link, &wire.Preempt{Ref: wire.Ref{Binding: b.id}})
-	}
 }

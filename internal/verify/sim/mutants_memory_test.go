@@ -89,7 +89,7 @@ var memoryMutants = []policyMutant{
 		{"stage/holder/reuse.go", "b.isSpentVictim(m.Seen.Length)", "false"},
 	}},
 	{"a resume behind a victim learns its names", "TestAPreemptedStreamOutlastsItsGateway", []patch{
-		{"stage/holder/victimsaves.go", "if len(saved.keys) == 0 ||", "if true ||"},
+		{"stage/holder/savednames.go", "if len(saved.keys) == 0 ||", "if true ||"},
 	}},
 	{"no memory for a silent gateway", "TestASilentGatewaysVictimTakesNoMemory", []patch{
 		{"stage/holder/preemption.go", "!b.returnsInVain(now)", "true"},

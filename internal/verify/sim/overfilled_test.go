@@ -48,7 +48,7 @@ func overfilled(t *testing.T, seed uint64) *script {
 
 func TestOverfilledFleetsKeepThePromise(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 10, 11, 22, 24, 25, 38, 39, 42, 50, 59, 61, 91, 101, 162, 193, 207, 527, 1019, 1039} { // those from 22 on catch mutants
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 10, 11, 22, 24, 25, 38, 39, 42, 50, 59, 61, 91, 101, 162, 193, 207, 273, 527, 1019, 1039} { // those from 22 on catch mutants
 		if err := overfilled(t, seed).lateStreams(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
@@ -66,12 +66,15 @@ func TestAnHeirWithNoRoomKeepsItsStateAndItsPlace(t *testing.T) {
 }
 
 // In the first, three streams share the room of one, and a prefill has run seconds ahead of the stage that is full.
-// In the second, an heir takes the memory of a stream that has just returned.
+// In the second, an heir takes the memory of a stream that has just returned. In the last, a resume's stages wait for memory one after another.
 func TestKnownALossInAnOverfilledFleetCanCostOverFiveSeconds(t *testing.T) {
 	t.Parallel()
 	var verdict error
 	for _, seed := range []uint64{17, 1017, 58} {
 		verdict = errors.Join(verdict, overfilled(t, seed).lateStreams())
 	}
+	s := resumingRivals(t, 83)
+	s.verdict()
+	verdict = errors.Join(verdict, s.lateStreams())
 	known.Fails(t, "preempted-stream-waits", verdict)
 }
