@@ -20,4 +20,4 @@
 
 ## An idle stage refused a request
 
-The streams now ended at another moment, and another case's next request got 429 from an idle stage. The gateway went by a report from before its own last stream there had ended. It now counts only kept results at a stage that runs nothing (`TestAStageThatHasJustFallenIdleHasRoom`).
+The streams now ended at another moment, and another case's next request got 429 from an idle stage. The gateway went by a report from before its own last stream there had ended. It now counts only kept results at a stage that its stream leaves idle (`TestAStageThatHasJustFallenIdleHasRoom`).

@@ -52,13 +52,7 @@ func drained(h *Holder, work time.Duration, now clock.Time) time.Duration {
 }
 
 // HasRoom reports whether a holder's current bindings and kept results leave some bytes free.
-func HasRoom(h *Holder, bytes int64) bool {
-	r := &h.Report
-	if !h.Link.Bound() && r.Others == 0 { // the report may be of a generation that has just ended
-		return r.Results+bytes <= r.Memory
-	}
-	return r.Committed()+bytes <= r.Memory
-}
+func HasRoom(h *Holder, bytes int64) bool { return h.Report.Committed()+bytes <= h.Report.Memory }
 
 // KeepsStandby reports whether a holder has a disk for another standby, or else the memory.
 func KeepsStandby(h *Holder, bytes int64) bool {

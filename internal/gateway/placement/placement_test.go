@@ -27,7 +27,6 @@ type bindings struct {
 }
 
 func (b *bindings) Running() int { return b.running }
-func (b *bindings) Bound() bool  { return b.running > 0 }
 
 func run(h *placement.Holder, more int) { h.Link = &bindings{running: h.Link.Running() + more} }
 

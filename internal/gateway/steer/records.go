@@ -96,6 +96,9 @@ func (s policy) Unrouted(g *owner.Generation, completed bool, now clock.Time) {
 	p := planOf(g)
 	s.endSearch(g)
 	s.passFailures(g)
+	if !g.Preempting() {
+		s.noteVacancies(g)
+	}
 	switch {
 	case p.record.Clean():
 	case completed && !s.outranFailure(g):
