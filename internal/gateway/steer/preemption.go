@@ -19,12 +19,14 @@ const noRoom = "it had no room"
 // roomPatience is how long a drain waits for a peer's memory to come free. Supervisors commonly kill after 30 s.
 const roomPatience = 10 * time.Second
 
-// noteVacancies counts no memory as reserved at the holders that a generation leaves idle. The next request may not wait for their reports.
+// noteVacancies counts no memory as reserved at the holders that a long generation leaves idle. The next request may not wait for their reports.
 func (s *Gateway) noteVacancies(g *owner.Generation) {
 	for stage := range s.config.Spec.Stages {
 		b := g.Current(stage)
-		if h := holderOf(b.Peer()); !b.Lost() && len(b.Peer().Bindings()) == 1 && h.Report.Others == 0 {
-			h.Report.Reserved = 0
+		r := &holderOf(b.Peer()).Report
+		if alone := !b.Lost() && len(b.Peer().Bindings()) == 1 && r.Others == 0; alone && r.Longest > 0 {
+			r.Reserved = 0
+			s.fleet.Changed()
 		}
 	}
 }
