@@ -49,8 +49,10 @@ func TestResumeAfterPreemptionLacksLogprobs(t *testing.T) {
 	}
 }
 
-func TestKnownBatchLogStallsPriority(t *testing.T) {
-	known.Fails(t, "batch-log-stalls-priority", play(t, "batch-log-stalls-priority"))
+func TestBatchLogStallsPriority(t *testing.T) {
+	if err := play(t, "batch-log-stalls-priority"); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestKnownBatchLogprobsLockOutPriority(t *testing.T) {
@@ -73,12 +75,16 @@ func TestKnownKillAfterCachedPrefixWaits(t *testing.T) {
 	known.Fails(t, "kill-after-cached-prefix-waits", play(t, "kill-after-cached-prefix-waits"))
 }
 
-func TestKnownPreemptedStreamsThrash(t *testing.T) {
-	known.Fails(t, "preempted-streams-thrash", play(t, "preempted-streams-thrash"))
+func TestPreemptedStreamsThrash(t *testing.T) {
+	if err := play(t, "preempted-streams-thrash"); err != nil {
+		t.Fatal(err)
+	}
 }
 
-func TestKnownResumeDropsSavedVictim(t *testing.T) {
-	known.Fails(t, "resume-drops-saved-victim", play(t, "resume-drops-saved-victim"))
+func TestResumeDropsSavedVictim(t *testing.T) {
+	if err := play(t, "resume-drops-saved-victim"); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestKnownPlainConversationsChangeVersion(t *testing.T) {
