@@ -147,6 +147,11 @@ func (h *Holder) load(b *binding, how wire.Haste, now clock.Time) {
 	if b.role != wire.Copying {
 		return
 	}
+	if how == wire.NoHaste {
+		b.loan.wanted = true
+		return
+	}
+	h.keepLoan(b)
 	b.pacedLoad = how != wire.AtOnce && (b.cold || b.pacedLoad)
 	b.cold, b.urgent, b.workSince = false, b.urgent || how > wire.InTime, now
 	switch how {
@@ -156,7 +161,7 @@ func (h *Holder) load(b *binding, how wire.Haste, now clock.Time) {
 	case wire.CatchingUp:
 		b.caughtUp, b.readyAt = false, -1
 		b.in.CatchUp(&h.coder)
-	case wire.InTime:
+	case wire.NoHaste, wire.InTime:
 	}
 	h.reschedule(b, now)
 }
