@@ -221,7 +221,7 @@ const (
 	AtOnce           // the current binding is in trouble, so it loads what it has, ahead of other work
 )
 
-// Load asks a copying spare to keep its positions in the engine. With NoHaste, it does so only in memory that is idle.
+// Load asks a copying spare to keep its positions in the engine.
 type Load struct {
 	Ref
 	Haste Haste

@@ -17,3 +17,5 @@
 A resume is never refused, and its route went by load alone. With three replicas and no disks, it took the memory of a standby in three runs of four, and a loss would have cost 8.5 s. It now goes where it displaces nothing, if there is such a holder (`TestAResumeGoesWhereItDisplacesNoStandby`). That may be a busier one.
 
 **Still open,** as `full-memory-drops-standby`, where no disk takes the standby and the work that needs its memory cannot be refused: a resume, an heir, or a request that another gateway has accepted at the same moment. One of the two states must then go, and keeping the standby would stop an accepted stream for the sake of a loss that may never come. In the test, two streams and one standby need 74 MB on two machines of 40, and keeping the half that fits would still leave 6 s to compute.
+
+No order of eviction ends it, since every byte there is a running stream's or that standby's. The resume could wait for the first stream's end, but then breaks the 5 s itself with no fault at all.

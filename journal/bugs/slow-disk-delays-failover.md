@@ -31,3 +31,9 @@
 One moment of full memory sent standbys to the disk for the rest of their streams, while their owners took them for loaded. A kill 5 s later cost 7.5 s. Their holder now loads them again, at the pace of any background load, while a quarter of its memory stays free (`TestStandbysLeaveTheDiskOnceThereIsRoom`). That costs their reads and imports.
 
 **Still open,** as `slow-disk-delays-failover`, for standbys that memory has no room for. Counting their reads as exposure needs the disk's speed in a failover. A stage cannot measure that beforehand: a read of what it has just written comes from the kernel's cache, and the disk may turn slow only later. Never relying on a disk would halve what a stage can run.
+
+## Lending idle memory, which was taken back
+
+Commit 4bf3252b lets a stored standby into the engine whenever it fits. Its chunks stay on the disk, so it makes way at once and before anything else, and admission counts its memory as free. The test's standby then failed over in time. Random runs passed with every stored standby asking for such a loan.
+
+But seeds 2 and 129 of `overfilled`, which two tests have, then waited 5.3 and 5.1 s. Of seeds 0 to 399, 11 were late with or without it. Lending nothing to a preempted stream's standby left both late. So did lending nothing for a minute after any preemption. Neither was traced. The loans should be tried again once [those waits](preempted-stream-waits.md) have slack. A standby that does not fit would still wait for its disk.

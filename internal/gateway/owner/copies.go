@@ -136,13 +136,6 @@ func (o *Owner) Load(b *Binding, haste wire.Haste, now clock.Time) {
 	o.send(b.peer, &wire.Load{Ref: wire.Ref{Binding: b.id}, Haste: haste}, now)
 }
 
-// Borrow lets a stored copy into its holder's engine whenever memory is idle there. It still counts as stored.
-func (o *Owner) Borrow(b *Binding, now clock.Time) {
-	if b.isCopy() && b.Stored() {
-		o.send(b.peer, &wire.Load{Ref: wire.Ref{Binding: b.id}}, now)
-	}
-}
-
 func without(copies []*Binding, b *Binding) []*Binding {
 	i := slices.Index(copies, b)
 	return slices.Concat(copies[:i], copies[i+1:])

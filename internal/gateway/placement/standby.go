@@ -118,17 +118,7 @@ func (f *Fleet) KeepsLoaded(from, to *Holder, length int) bool {
 // LoadsAtLeisure is KeepsLoaded for a standby that has caught up, if a rebuild would be too late in its place. Nothing
 // shows how fast a disk reads or an engine imports until it has to, so the promise rests on them only if it must.
 func (f *Fleet) LoadsAtLeisure(from, to *Holder, length int) bool {
-	return f.dearToRebuild(from, length) && f.hasRoomToLoad(to, length)
-}
-
-// BorrowsToLoad is LoadsAtLeisure for a standby that no memory can be set aside for.
-func (f *Fleet) BorrowsToLoad(from, to *Holder, length int) bool {
-	return f.dearToRebuild(from, length) && !f.hasRoomToLoad(to, length) && !to.Report.Diskless
-}
-
-// dearToRebuild reports whether a holder's loss would leave the heir of a generation of some length too much to compute.
-func (f *Fleet) dearToRebuild(from *Holder, length int) bool {
-	return f.orphaned(from, length)*float64(from.Report.Bulk) > float64(dearBudget)
+	return f.orphaned(from, length)*float64(from.Report.Bulk) > float64(dearBudget) && f.hasRoomToLoad(to, length)
 }
 
 // LoadTime is how long a holder would take to bring a stored copy of some length into its engine.

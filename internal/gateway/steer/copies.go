@@ -253,14 +253,9 @@ func (s *Gateway) protect(p *place) {
 	if len(p.copies()) == 1 && s.tooLongToRebuild(p) && s.wantsStandby(p.g, p.holder) {
 		s.addSecondCopy(p)
 	}
-	switch b := p.spare(); {
-	case b == nil || !b.Stored():
-	case s.shouldLoad(p, b):
+	if b := p.spare(); b != nil && b.Stored() && s.shouldLoad(p, b) {
 		placement.ChargeLoaded(at(b), wire.Reservation(s.config.Spec, p.stage, p.g.Length()))
 		s.Load(b, wire.InTime, p.now)
-	case b.Ready() && !p.g.Fresh() && s.fleet.BorrowsToLoad(p.holder, at(b), p.g.Length()) && !slices.Contains(p.plan.borrowers, b):
-		p.plan.borrowers = append(p.plan.borrowers, b)
-		s.Borrow(b, p.now)
 	}
 }
 

@@ -12,8 +12,6 @@ import (
 
 // plan is where a generation should be, and what is held against it.
 type plan struct {
-	borrowers []*owner.Binding // see owner.Owner.Borrow
-
 	changed    bool // it is in Gateway.changed
 	rebalanced bool // once is all, so that rebalancing comes to rest
 	heldBack   bool // it has found a last replica busy; see holdBack

@@ -146,7 +146,7 @@ func (h *Holder) keepSlack(now clock.Time) {
 	if h.memory.batch.claimed == 0 {
 		return
 	}
-	lacking := h.capacity()/slackShare - h.free() - h.store.Spare() - h.lentBytes()
+	lacking := h.capacity()/slackShare - h.free() - h.store.Spare()
 	if lacking <= 0 {
 		return
 	}

@@ -137,8 +137,7 @@ type storage struct {
 	reimport reimport
 	saving   *saving
 	saveMark uint8 // see Export.Mark
-	loan     loan
-	crowded  bool // a standby that is cold only for want of memory
+	crowded  bool  // a standby that is cold only for want of memory
 }
 
 // accounting is a binding's memory, and its place among those that want more.
@@ -308,7 +307,6 @@ func (h *Holder) count(b *binding, sign int, now clock.Time) {
 func (h *Holder) activate(spare *binding, m *wire.Activate, now clock.Time) {
 	b := h.inheritResults(spare, m, now)
 	h.stopUnloading(b, now)
-	h.keepLoan(b)
 	h.count(b, -1, now)
 	b.putOff = b.putOff || b.offered && b.role == wire.Rebuilding // a spare's place in line is behind every stream's rebuild
 	b.role, b.readyAt, b.cold = wire.Current, -1, false
@@ -427,7 +425,6 @@ func (h *Holder) giveUpWith(b *binding, m wire.Dropped, now clock.Time) {
 // retire ends a binding as far as its owner and its readers are concerned. Its state stays until drop.
 func (h *Holder) retire(b *binding, now clock.Time) {
 	h.record(record.Dropped, b, 0, 0, 0, now)
-	h.keepLoan(b)
 	h.disown(b, now)
 }
 

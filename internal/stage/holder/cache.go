@@ -89,7 +89,7 @@ func (h *Holder) borrow(keys []wire.Key, now clock.Time) {
 	if !h.store.Spills(now) {
 		needed += int64(chunks * h.chunkPositions * h.copyBytes)
 	}
-	if h.free()+h.store.Spare()+h.lentBytes() >= needed && lender.isolation.Level < wire.Apart && !lender.yielding {
+	if h.free()+h.store.Spare() >= needed && lender.isolation.Level < wire.Apart && !lender.yielding {
 		h.keep(lender, keys[:chunks], h.config.KeepTurns, now)
 	}
 }

@@ -147,11 +147,6 @@ func (h *Holder) load(b *binding, how wire.Haste, now clock.Time) {
 	if b.role != wire.Copying {
 		return
 	}
-	if how == wire.NoHaste {
-		b.loan.wanted = true
-		return
-	}
-	h.keepLoan(b)
 	b.pacedLoad = how != wire.AtOnce && (b.cold || b.pacedLoad)
 	b.cold, b.urgent, b.workSince = false, b.urgent || how > wire.InTime, now
 	switch how {
@@ -161,7 +156,7 @@ func (h *Holder) load(b *binding, how wire.Haste, now clock.Time) {
 	case wire.CatchingUp:
 		b.caughtUp, b.readyAt = false, -1
 		b.in.CatchUp(&h.coder)
-	case wire.NoHaste, wire.InTime:
+	case wire.InTime:
 	}
 	h.reschedule(b, now)
 }

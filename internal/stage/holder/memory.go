@@ -28,7 +28,6 @@ type memory struct {
 	most           int64      // see wire.Report
 	waiting        []*binding // for memory
 	spares         []*binding // that wait for memory to come free
-	borrowers      []*binding // see loans.go
 	pausing        []uint64   // the bindings that owe a wire.Paused
 	restoring      []*binding // see followSave
 	next           *binding   // of those that wait, the one for which memory is being freed
@@ -132,7 +131,7 @@ func (h *Holder) takes(m *wire.Bind, now clock.Time) bool {
 // keepsInMemory reports whether what a standby cannot put on the disk is likely to last. One that only just
 // fits would soon be dropped, and copied again, unless there is nothing else here.
 func (h *Holder) keepsInMemory(bytes int64) bool {
-	used := max(h.committed(), h.memory.claimed-h.memory.batch.claimed-h.lentBytes()) + h.store.Memory() - h.store.Spare()
+	used := max(h.committed(), h.memory.claimed-h.memory.batch.claimed) + h.store.Memory() - h.store.Spare()
 	return used+bytes <= h.capacity()-h.capacity()/8 || len(h.bindings) == 0 && used+bytes <= h.capacity()
 }
 
@@ -140,7 +139,7 @@ func (h *Holder) keepsInMemory(bytes int64) bool {
 func (h *Holder) loadedBytes() (bytes int64) {
 	diskless := !h.store.Holds(capacityOf(h.memory.wanted))
 	for i := 0; h.stats.Spares > 0 && i < len(h.bindings); i++ {
-		if b := h.bindings[i]; b.role == wire.Copying && (!b.cold && !b.loan.granted || diskless) && b.owner != nil {
+		if b := h.bindings[i]; b.role == wire.Copying && (!b.cold || diskless) && b.owner != nil {
 			bytes += h.bytesOf(b, max(b.expected, b.room))
 		}
 	}
@@ -151,7 +150,7 @@ func (h *Holder) loadedBytes() (bytes int64) {
 func (h *Holder) loadTime() time.Duration {
 	positions := 0
 	for i := 0; h.stats.Spares > 0 && i < len(h.bindings); i++ {
-		if b := h.bindings[i]; b.role == wire.Copying && !b.cold && !b.loan.granted && b.owner != nil && !b.shelved {
+		if b := h.bindings[i]; b.role == wire.Copying && !b.cold && b.owner != nil && !b.shelved {
 			positions += b.loadTo - b.loadFrom
 		}
 	}
@@ -231,10 +230,6 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 	}
 	room := h.roomFor(b, positions)
 	more := h.bytesOf(b, room) - b.claimed
-	if b.loan.granted && h.free() < more {
-		h.recallLoan(b, now)
-		return false
-	}
 	found := h.makeRoomFor(b, more, now) || h.findsAfterJob(b, more)
 	if !found && (b.role != wire.Current || !h.insistOnRoom(b, more, now)) {
 		return false
@@ -367,7 +362,7 @@ func (h *Holder) makeRoom(bytes int64, now clock.Time) bool {
 
 // freeIdle frees cached prefixes, and what batch work keeps for a resume. It reports whether some bytes are then free.
 func (h *Holder) freeIdle(bytes int64, now clock.Time) bool {
-	if h.recallLoans(bytes, now); h.shrinkStore(bytes) {
+	if h.shrinkStore(bytes) {
 		return true
 	}
 	h.store.Flush(now)
@@ -424,8 +419,6 @@ func (h *Holder) dropStandbys(needy *binding, bytes int64, evenCold bool, now cl
 func (h *Holder) awaitMemory(b *binding, now clock.Time) {
 	h.unflushed = true
 	switch {
-	case b.cold: // its loan is over
-		b.queued = false
 	case b.role == wire.Current:
 		h.memory.waiting, h.memory.retry = append(h.memory.waiting, b), true
 	case b.role == wire.Copying && !b.urgent && b.log.Len() == 0 && b.fetched == 0:

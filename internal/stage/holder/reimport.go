@@ -24,7 +24,7 @@ type reimport struct {
 // spend follows some positions of a stored chunk into the engine, and lets go of the chunk once it is of no more use.
 func (h *Holder) spend(b *binding, number, count int, last bool, now clock.Time) {
 	c, r := b.stored[number], &b.reimport
-	keeps := r.length == b.loadFrom && (b.loan.granted || h.keepsSpent(b, c, last, now))
+	keeps := r.length == b.loadFrom && h.keepsSpent(b, c, last, now)
 	if !keeps {
 		h.releaseSpent(b)
 	}
@@ -79,7 +79,7 @@ func (h *Holder) releaseSpent(b *binding) {
 func (h *Holder) freeSpent(bytes int64) {
 	for i := 0; h.free() < bytes && i < len(h.bindings); i++ {
 		b := h.bindings[i]
-		if spent := b.reimport.spent; len(spent) > 0 && !b.loan.granted && !spent[len(spent)-1].Written() {
+		if spent := b.reimport.spent; len(spent) > 0 && !spent[len(spent)-1].Written() {
 			h.releaseSpent(b)
 		}
 	}
@@ -103,24 +103,18 @@ func (h *Holder) importAgain(b *binding, now clock.Time) bool {
 	if r.length < b.loadFrom || b.log.Len() < r.failedAt || !b.onlyImported() {
 		return false
 	}
-	r.failedAt, b.queued = b.loadFrom, false
-	h.rewind(b, now)
-	h.schedule(b, now)
-	return true
-}
-
-// rewind closes a state whose chunks are all still in the store.
-func (h *Holder) rewind(b *binding, now clock.Time) {
 	for _, c := range b.stored[:min(b.fetched, len(b.stored))] {
 		if c != nil {
 			h.store.Unfetch(c, now)
 		}
 	}
-	copy(b.stored, b.reimport.spent)
-	b.reimport, b.fetched, b.loadFrom = reimport{failedAt: b.reimport.failedAt}, 0, 0
+	copy(b.stored, r.spent)
+	b.reimport, b.fetched, b.loadFrom, b.queued = reimport{failedAt: b.loadFrom}, 0, 0, false
 	h.closeState(b)
 	b.log.Free()
 	b.logSums = newSums(0)
+	h.schedule(b, now)
+	return true
 }
 
 // onlyImported reports whether nothing but the import that is ending has used a live binding's state or its log.

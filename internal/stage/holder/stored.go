@@ -200,7 +200,7 @@ func (h *Holder) hurrySave(c *store.Chunk) {
 func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
 	b := t.to
 	b.queued = false
-	if b.dropped || b.loan.recalled {
+	if b.dropped {
 		return
 	}
 	for i := range t.count {

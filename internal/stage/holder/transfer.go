@@ -137,7 +137,6 @@ func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 	}
 	h.outgoing.takeBack(t)
 	h.unpin(t.binding())
-	h.settleLoan(t.binding(), now)
 	if t.binding().replaced { // nobody wants its state
 		h.finishRetiring(t.binding(), now)
 	}

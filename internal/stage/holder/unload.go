@@ -21,7 +21,7 @@ func (b *binding) hasTaker() bool { return b.owner != nil || b.handedOff && !b.d
 
 // mayUnload reports whether a binding is a standby with memory to give, and the disk would take its state.
 func (h *Holder) mayUnload(b *binding, now clock.Time) bool {
-	return b.role == wire.Copying && b.hasTaker() && b.room > 0 && !b.loan.granted && !b.replaying() && h.diskTakes(b, now)
+	return b.role == wire.Copying && b.hasTaker() && b.room > 0 && !b.replaying() && h.diskTakes(b, now)
 }
 
 func (h *Holder) diskTakes(b *binding, now clock.Time) bool {
@@ -172,5 +172,4 @@ func (h *Holder) reload(now clock.Time) {
 			h.load(b, wire.InTime, now)
 		}
 	}
-	h.grantLoans(now)
 }

@@ -9,10 +9,11 @@ import (
 
 // In each of these, a survivor has unused memory that would have kept the wait short.
 
-// Here there is none to spare.
-func TestKnownAStandbyWithNoRoomWaitsOnADiskThatTurnsSlow(t *testing.T) {
-	s, c := standbyOnLoan(t)
-	s.awaitTokens(s.unrefused(0, 4000, 600), 1)
+// The stream takes 25 MB, and the idle peer has 31 MB.
+func TestKnownAStandbyThatFitsWaitsOnADiskThatTurnsSlow(t *testing.T) {
+	s := costly(t, oneStage, func(s *setup) { s.memory = 32 << 20 })
+	c := s.request(longHistory, 300)
+	s.awaitTokens(c, 200)
 	s.eachDisk(func(d *disk) { d.readTime = 30 * time.Millisecond })
 	known.Fails(t, "slow-disk-delays-failover", s.lateAfterKill(c))
 }
