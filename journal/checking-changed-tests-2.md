@@ -27,3 +27,15 @@ A model that wrote none of these changes read the hunks between 95bd87c2 and 3ad
 ## Mutants
 
 Most follow moved code. "A blamed reader leaves" went with its rule, and its test stays. Two for overdue holders became one. Two for notes are now caught by a script, so random runs are no longer shown to catch them.
+
+## The HTTP tests without their fixes
+
+The tests that came with the first fixes of `openai`, `proxy`, `client`, `internal/http` and `model/external` were run against the code before their commit. Where that did not compile, a line of the fix was taken out. Each failed or hung, and none passed. These were not checked either way:
+
+- `TestAStreamIsStrandedOnlyWhileNoPeerServes`
+- `TestARunningResponseKeepsOneCopyOfWhatItEchoes`
+- `TestABalancerIsNotJudgedByItsCordonedGateway`
+- `TestACountGoesWhereItsCompletionWill`
+- `TestAPeerThatOnlyOpensStreamsTakesBoundedMemoryAndShutsNobodyOut`
+- `TestGeneratedKeysNeedNoSetting`
+- The proxy's `TestAPlainStreamThatWaitsSendsComments`

@@ -1,4 +1,4 @@
-# A client that had caught up held a drain for a minute
+# A client that had caught up held a drain for a minute (partly open)
 
 **How it showed.** A model tester paused a client early in a drain. It read all and kept its connection, and the command ended 60 s later.
 
@@ -8,4 +8,4 @@
 
 **Test.** `TestAClientIsNotBehindWhileItMayCatchUp`.
 
-**Cost.** A client that is behind at the end, and never closes, still takes the minute: it looks just like a load balancer that is passing the reply on.
+**Still open.** A client that is behind at the end, and never closes, still takes the minute: it looks just like a load balancer that is passing the reply on. A shorter wait would cut such replies. `TestKnownAClientThatLaggedHoldsADrainAfterItHasReadAll` shows it.

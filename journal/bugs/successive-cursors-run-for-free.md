@@ -8,7 +8,7 @@
 
 **Fix.** The ledger also counts the tokens that stages compute for a completion's resumes. Once that is over four times the answer, the next resume is billed as a new request. Results that stages still hold cost nothing.
 
-**Test.** `TestResumesFromEachCursorAreBilledOnlyIfStagesComputeThemAgain`, which failed without the fix.
+**Test.** `TestResumesFromEachCursorAreBilledOnlyIfStagesComputeThemAgain`, which failed without the fix. It replaces a test that wanted a second bill for ten resumes in quick succession. Stages answer those from their results, so one bill is right.
 
 **Cost.** The ledger takes up to 18 MB for each count, and not 12. Like the other limits, this one is for each gateway, and forgets after two to four minutes.
 
