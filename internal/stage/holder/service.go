@@ -25,6 +25,7 @@ const (
 // service is the life of one launch at a binding, from its first memory to its preemption.
 type service struct {
 	passed       int           // see wire.Bind.Limit
+	read         int           // the most outputs that any reader has accepted
 	waitedBefore time.Duration // see wire.Bind.Waited
 	// The log has grown: first, last, first by a position that is new, and first by a token's. Each is 0 until then.
 	firstAt, lastAt, gainingAt, streamingAt clock.Time
@@ -41,11 +42,10 @@ type service struct {
 
 // noteReturn takes what a Bind says of an earlier preemption.
 func (s *service) noteReturn(m *wire.Bind) {
-	if !m.Returns {
-		return
+	if m.Returns || len(m.Keys) > 0 && m.Keys[len(m.Keys)-1].IsPrivate() { // a resume's heir has only been given the names
+		s.saved.keys = slices.Clone(m.Keys)
 	}
-	s.saved.keys = slices.Clone(m.Keys)
-	if m.Role == wire.Current {
+	if m.Returns && m.Role == wire.Current {
 		s.passed, s.waitedBefore = m.Limit, m.Waited
 	}
 }
@@ -130,6 +130,9 @@ func (h *Holder) isServed(b *binding, waited time.Duration, now clock.Time) bool
 		since, cost = s.gainingAt, min(h.reloadTime(b), savedShare)
 		if waited+cost > almostLate {
 			cost /= 4
+		}
+		if h.config.Stage > 0 { // it works on while it leaves, until it has caught up with the stage before
+			cost -= h.costs.Bulk * time.Duration(max(b.in.Cursor-b.computed(), 0))
 		}
 	}
 	return since != 0 && now-since >= cost
