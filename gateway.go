@@ -348,7 +348,7 @@ func (g *Gateway) Name() string { return g.process.Node.Name() }
 func (g *Gateway) Spec() model.Spec { return g.spec.Clone() }
 
 // ModelVersion returns a digest of the model's spec, which includes its settings. Processes share
-// a route, and streams resume, only within one version.
+// a route only within one version. A stream resumes at another only if that gives the same tokens.
 func (g *Gateway) ModelVersion() string { return g.fingerprint }
 
 // Ready returns nil if a small request would be accepted now, and otherwise the refusal.

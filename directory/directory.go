@@ -1,8 +1,8 @@
 // Package directory defines the store of names, leases and epochs.
 //
 // One process at a time holds a name, under a lease. Each claim of a name has a higher epoch than
-// the last. The one rule that fencing rests on: a name gets its next holder only after
-// [Lease.Remaining] has reached zero for the last holder, or that holder has released it.
+// the last, or one of a new incarnation. The one rule that fencing rests on: a name gets its next
+// holder only after [Lease.Remaining] has reached zero for the last holder, or that holder has released it.
 package directory
 
 import (
@@ -92,6 +92,7 @@ type Lease interface {
 	Record() Record
 	// Remaining is how long the name is certain to get no newer epoch. It is zero during an
 	// outage of the directory, and rises again if the lease turns out to have survived.
+	// What a node's jury adds in an outage is not counted here.
 	Remaining() time.Duration
 	// Renewed gets a value after Remaining has risen. It is for one receiver.
 	Renewed() <-chan struct{}

@@ -34,7 +34,7 @@ type Usage struct {
 // Outcome is how a request's stay at a gateway ended.
 type Outcome string
 
-// The outcomes. A resume may follow any but the first.
+// The outcomes. A resume may follow any, since the client may have missed the end.
 const (
 	Completed Outcome = "completed"
 	Cancelled Outcome = "cancelled" // the client left
