@@ -74,7 +74,7 @@ func TestWhatARequestKeepsCountsAgainstItsKeyUntilItEnds(t *testing.T) {
 	long, unique := strings.Repeat("x", 50_000), rand.Text()
 	for name, request := range map[string]string{
 		"tokens":       postTo(tokenizePath, askf(`"prompt":%v`, long)),
-		"prompt":       postOf(askf(`"prompt":%v,"stream":true`, unique+long)),
+		"prompt":       postOf(askf(`"prompt":%v,"stream":true`, unique+long[:12_000])),
 		"fields":       postTo("/v1/chat/completions", askf(hello+`,"stream":true,"response_format":`+schema, long+long+long)),
 		"metadata":     postTo("/v1/responses", responseWith(`"metadata":{"a":"TEXT"}`, 60_000)),
 		"instructions": postTo("/v1/responses", responseWith(`"instructions":"TEXT"`, 60_000)),
@@ -82,6 +82,9 @@ func TestWhatARequestKeepsCountsAgainstItsKeyUntilItEnds(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t).start(1)
 			f := c.front(withKeys("greedy", "modest"), func(s *Server) { s.kept.common.Resize(1 << 20) })
+			if name == "prompt" { // a slow stage refuses 1 MiB of prompts before they fill the memory
+				f.kept.common.Resize(64 << 10)
+			}
 			defer c.holdAt(0)()
 			session := f.share("greedy")
 			send := func(key, request string) response {
