@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"slices"
 
 	"fernhollow.example/baton/internal/base/codec"
 )
@@ -28,51 +29,108 @@ func (t *Tally) fields(c *codec.Codec) {
 	c.Count(&t.Processes)
 }
 
-// FailedExam is the input of a [Check] on which a holder was outvoted, and the answer that won.
-type FailedExam struct {
-	// Number counts a stage's failed exams. With 0, there has been none.
-	Number   int
+// MaxDisputes is how many a stage keeps. Beyond that, the oldest is forgotten.
+const MaxDisputes = 32
+
+// Dispute is the input of a [Check] on which holders have differed.
+type Dispute struct {
+	// Seed names the dispute, and Number gives its age.
 	Seed     uint64
+	Number   int
 	Specimen Specimen
-	Right    Tally
+	// Right is the answer that has won. Until one has, Voters has the machines that have a say.
+	Right  Tally
+	Voters []string
 }
 
-// Findings are what the votes on one stage have settled. Owners and holders tell each other, so that
-// the outcome of a vote outlasts its voters.
-type Findings struct {
+// Open reports whether the vote still waits for absent machines.
+func (d Dispute) Open() bool { return d.Right.Answer == 0 }
+
+func (d Dispute) supersedes(other Dispute) bool {
+	return cmp.Or(d.Right.Compare(other.Right), d.Number-other.Number, cmp.Compare(d.Right.Answer, other.Right.Answer)) > 0
+}
+
+func disputeFields(c *codec.Codec, d *Dispute) {
+	c.Uint64(&d.Seed)
+	c.Count(&d.Number)
+	d.Specimen.fields(c)
+	d.Right.fields(c)
+	codec.List(c, &d.Voters, (*codec.Codec).String)
+}
+
+// Docket is what the votes on one stage have shown. Owners and holders tell each other, so that
+// a vote outlasts its voters. It only ever grows, so the telling comes to an end.
+type Docket struct {
 	// First is the outcome of the vote on first answers.
 	First Tally
-	// Contested says that some holder has lost a vote.
+	// Contested says that holders have differed.
 	Contested bool
-	// Exam is the latest.
-	Exam FailedExam
+	// Disputes has the oldest first. The list is never changed in place, so it can be shared.
+	Disputes []Dispute
 }
 
-// With returns the findings with what others add to them. They only ever grow, so the telling comes to an end.
-func (m Findings) With(other Findings) Findings {
-	outweighed := m.First.Compare(other.First) < 0
-	if m.First.Answer != other.First.Answer {
+// Dispute returns the one that a seed names.
+func (k Docket) Dispute(seed uint64) (d Dispute, exists bool) {
+	if i := slices.IndexFunc(k.Disputes, func(d Dispute) bool { return d.Seed == seed }); i >= 0 {
+		return k.Disputes[i], true
+	}
+	return d, false
+}
+
+func (k Docket) lacks(d Dispute) bool {
+	known, exists := k.Dispute(d.Seed)
+	return !exists || d.supersedes(known)
+}
+
+// With returns the docket with what another adds to it.
+func (k Docket) With(other Docket) Docket {
+	outweighed := k.First.Compare(other.First) < 0
+	if k.First.Answer != other.First.Answer {
 		if outweighed {
 			return other
 		}
-		return m
+		return k
 	}
 	if outweighed {
-		m.First = other.First
+		k.First = other.First
 	}
-	if cmp.Or(m.Exam.Number-other.Exam.Number, m.Exam.Right.Compare(other.Exam.Right)) < 0 {
-		m.Exam = other.Exam
+	k.Contested = k.Contested || other.Contested
+	for _, d := range other.Disputes {
+		if k.lacks(d) {
+			all := append(slices.DeleteFunc(slices.Clone(k.Disputes), func(old Dispute) bool { return old.Seed == d.Seed }), d)
+			slices.SortFunc(all, func(a, b Dispute) int { return cmp.Or(a.Number-b.Number, cmp.Compare(a.Seed, b.Seed)) })
+			k.Disputes = all[max(len(all)-MaxDisputes, 0):]
+		}
 	}
-	m.Contested = m.Contested || other.Contested
-	return m
+	return k
+}
+
+// Since returns the messages that tell what the docket adds to an older one.
+func (k Docket) Since(older Docket) (news []*Findings) {
+	part := Docket{First: k.First, Contested: k.Contested}
+	if k.First != older.First || k.Contested != older.Contested {
+		news = append(news, &Findings{Docket: part})
+	}
+	for _, d := range k.Disputes {
+		if older.lacks(d) {
+			part.Disputes = []Dispute{d}
+			news = append(news, &Findings{Docket: part})
+		}
+	}
+	return news
+}
+
+// Findings tells a part of a [Docket]. It has at most one dispute, since a specimen can be large.
+type Findings struct {
+	Docket
+	// Afresh says that the holder has only what follows, whatever it was sent on an earlier link.
+	Afresh bool
 }
 
 func (*Findings) kind() uint8 { return kindFindings }
 func (m *Findings) fields(c *codec.Codec) {
 	m.First.fields(c)
 	c.Bool(&m.Contested)
-	c.Count(&m.Exam.Number)
-	c.Uint64(&m.Exam.Seed)
-	m.Exam.Specimen.fields(c)
-	m.Exam.Right.fields(c)
+	codec.List(c, &m.Disputes, disputeFields)
+	c.Bool(&m.Afresh)
 }

@@ -5,48 +5,71 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/vote"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
-// This file keeps an exam open while absent voters could turn it round. Those that are not ahead in it get no work
-// meanwhile. No other exam clears them, since a fault may show only on some inputs.
+// This file keeps an exam open while absent voters could turn it round. Either side may then be the wrong one, so the
+// stage gets no work. The open dispute is among the findings: every gateway obeys it, and any may settle it.
 
-const whySuspended = "it disagrees with its peers, and the vote waits for others that are away"
+const whySuspended = "its stage's machines disagree, and the vote waits for others that are away"
 
-// adjourn suspends the sitters that are behind, or both sides of a tie.
-func (s *Gateway) adjourn(e *exam, poll vote.Poll, now clock.Time) {
+// adjourn opens a dispute, unless all who serve are ahead in it or there is a ruling already.
+func (s *Gateway) adjourn(e *exam, poll vote.Poll, unheard []vote.Ballot, now clock.Time) {
 	votes, lead := poll.Lead()
 	ahead := poll.Winner()
 	for _, t := range e.sitters {
-		if disputed := differ(t.answer, ahead.Answer) || t.firm && lead == 0; !disputed {
-			s.liftSuspension(e, t, now)
-		} else if t.admitted() && t.conduct.suspendedBy == nil {
-			t.conduct.suspendedBy = e
-			s.config.Logger.Error("not using a stage", "stage", t.Name, "because", whySuspended)
-			s.health.Bar(&t.Holder, whySuspended, now)
-			if votes > 1 && lead > 0 {
-				s.noteFailedExam(e, ahead, now)
-				s.Doubt(&t.peer, now)
+		behind := differ(t.answer, ahead.Answer) || t.firm && lead == 0
+		if !behind || !t.admitted() || e.earlier.Answer != 0 {
+			continue
+		}
+		if !s.adjourned(e) {
+			d := wire.Dispute{Seed: e.seed, Specimen: e.specimen}
+			for _, b := range slices.Concat(poll.Ballots, unheard) {
+				d.Voters = append(d.Voters, b.Machine)
 			}
+			s.noteDispute(e.stage, d, now)
+			s.suspendIfAdjourned(e.stage, now)
+		}
+		if votes > 1 && lead > 0 {
+			s.Doubt(&t.peer, now)
 		}
 	}
 }
 
-func (e *exam) adjourned() bool {
-	return slices.ContainsFunc(e.sitters, func(t *sitter) bool { return t.conduct.suspendedBy == e && t.admitted() })
+func (s *Gateway) adjourned(e *exam) bool {
+	d, exists := s.checks.courts[e.stage].findings.Dispute(e.seed)
+	return exists && d.Open()
 }
 
-func (s *Gateway) liftSuspensions(e *exam, now clock.Time) {
-	for _, t := range e.sitters {
-		s.liftSuspension(e, t, now)
-	}
-}
-
-func (s *Gateway) liftSuspension(e *exam, t *sitter, now clock.Time) {
-	if t.conduct.suspendedBy != e {
+func (s *Gateway) suspendIfAdjourned(stage int, now clock.Time) {
+	c := &s.checks.courts[stage]
+	adjourned := slices.ContainsFunc(c.findings.Disputes, wire.Dispute.Open)
+	if adjourned == c.adjourned {
 		return
 	}
-	if t.conduct.suspendedBy = nil; t.admitted() {
-		s.health.Bar(&t.Holder, "", now)
+	reason := ""
+	if c.adjourned = adjourned; adjourned {
+		reason = whySuspended
+		s.config.Logger.Error("not using a stage", "stage", stage, "because", reason)
+	}
+	for _, l := range s.column(stage) {
+		if l.admitted() {
+			s.health.Bar(&l.Holder, reason, now)
+		}
+	}
+}
+
+// followAdjournments takes up the disputes that other gateways have opened, which may not live to settle them.
+func (s *Gateway) followAdjournments(stage int, now clock.Time) {
+	s.suspendIfAdjourned(stage, now)
+	for _, d := range s.checks.courts[stage].findings.Disputes {
+		if !d.Open() || slices.ContainsFunc(s.checks.exams, func(e *exam) bool { return e.seed == d.Seed }) {
+			continue
+		}
+		e := &exam{stage: stage, seed: d.Seed, specimen: d.Specimen, takenUpAt: now, hasPanel: true}
+		if s.seat(e, s.reserves(e, true), panelSize, now); len(e.sitters) > 0 {
+			s.checks.exams = append(s.checks.exams, e)
+		}
 	}
 }
 

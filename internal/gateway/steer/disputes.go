@@ -3,6 +3,7 @@ package steer
 import (
 	"slices"
 
+	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/vote"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
@@ -19,31 +20,36 @@ func (s *Gateway) settle(e *exam, now clock.Time) {
 	if lead <= 0 && len(coming) > 0 {
 		return
 	}
-	if lead <= 0 || 2*votes <= panelSize { // no more than half of a full panel, so those outside it matter
-		reserves := s.reserves(e, lead == 0 || e.earlier.Answer != 0)
-		if _, lead := poll.Lead(append(machinesOf(reserves), coming...)...); lead <= 0 && len(reserves) > 0 {
-			if len(coming) == 0 {
-				s.seat(e, reserves, len(e.sitters)+panelSize, now)
-			}
-			return
+	unheard := s.unheard(e, now)
+	final := poll.Final(unheard)
+	reserves := s.reserves(e, lead == 0 || e.earlier.Answer != 0 || !final)
+	if _, lead := poll.Lead(append(machinesOf(reserves), coming...)...); (lead <= 0 || !final) && len(reserves) > 0 {
+		if len(coming) == 0 {
+			s.seat(e, reserves, len(e.sitters)+max(panelSize, len(reserves)/2), now)
 		}
-		if _, lead := poll.Lead(machinesOf(s.unheard(e, votes > 1 && lead > 0, now))...); lead < 0 {
-			s.adjourn(e, poll, now)
-			return
-		}
+		return
 	}
 	right := poll.Winner()
+	if right.Answer == 0 || right.Answer != e.earlier.Answer && !final { // a ruling stands meanwhile
+		if len(coming) == 0 {
+			s.adjourn(e, poll, unheard, now)
+		}
+		return
+	}
+	ruled := s.adjourned(e) || differ(e.earlier.Answer, right.Answer)
 	for _, t := range e.sitters {
 		// One machine's word is not enough against a holder that had no chance to repeat its own.
 		if differ(t.answer, right.Answer) && (t.firm || votes > 1 || t.conduct.standing == wire.Convicted) {
-			s.noteFailedExam(e, right, now)
+			ruled = true
 			s.convict(t.listing, now)
 		}
 	}
-	s.liftSuspensions(e, now)
+	if ruled { // after the convictions, since it ends an adjournment at every gateway
+		s.noteRuling(e, right, now)
+		s.suspendIfAdjourned(e.stage, now)
+	}
 	if differ(e.earlier.Answer, right.Answer) {
-		s.noteFailedExam(e, right, now)
-		e.earlier, e.expected = right, right.Answer
+		e.earlier = right
 	}
 }
 
@@ -79,24 +85,36 @@ func (s *Gateway) reserves(e *exam, evenIfOut bool) []*listing {
 	})
 }
 
-// unheard returns those that have not voted in this exam, and may yet. A majority waits for none that has exited.
-func (s *Gateway) unheard(e *exam, majority bool, now clock.Time) []*listing {
+// unheard returns a blank ballot for each that has a say in this exam, and has not voted.
+func (s *Gateway) unheard(e *exam, now clock.Time) (blank []vote.Ballot) {
+	voted := func(machine string) bool {
+		return slices.ContainsFunc(e.sitters, func(t *sitter) bool { return t.Host == machine && (t.firm || !t.votes()) })
+	}
 	all := s.column(e.stage)
 	for _, voter := range s.checks.courts[e.stage].lostLately(now) {
-		all = append(all, voter.listing)
+		back := func(t *sitter) bool { return t.firm && voter.returnsAs(t.listing) }
+		if !slices.ContainsFunc(e.sitters, back) {
+			all = append(all, voter.listing)
+		}
 	}
-	alive := s.winners(e.stage, now)
-	return slices.DeleteFunc(all, func(l *listing) bool {
-		t := e.sitterOf(l)
-		if t != nil && (t.firm || s.waitsFor(e, t, now)) {
-			return t.firm
+	for _, l := range all {
+		hasSay := l.admitted() && !l.drained() || l.untold() && !l.outOfReach(now)
+		if t := e.sitterOf(l); t == nil && hasSay || t != nil && !t.firm && (hasSay || s.waitsFor(e, t, now)) {
+			blank = append(blank, l.ballot(0))
 		}
-		if l.untold() {
-			return l.outOfReach(now)
+	}
+	// A gateway that has just started never saw the voters that are waited for.
+	if d, _ := s.checks.courts[e.stage].findings.Dispute(e.seed); e.takenUpAt > 0 && now-e.takenUpAt < examTime {
+		for _, machine := range slices.DeleteFunc(slices.Clone(d.Voters), voted) {
+			if !slices.ContainsFunc(all, func(l *listing) bool { return l.Host == machine && l.admitted() }) {
+				blank = append(blank, vote.Ballot{Machine: machine, Since: -clock.Never})
+			}
 		}
-		return !l.admitted() || majority && !slices.Contains(alive, l)
-	})
+	}
+	return blank
 }
+
+func (l *listing) drained() bool { return l.Leaving && l.Verdict == health.Gone }
 
 func machinesOf(holders []*listing) (machines []string) {
 	for _, l := range holders {

@@ -1,6 +1,7 @@
 package steer
 
 import (
+	"cmp"
 	"slices"
 
 	"fernhollow.example/baton/internal/gateway/health"
@@ -11,7 +12,8 @@ import (
 )
 
 // This file admits holders. Each has its answer to the same first input in its record, so that mostly waits for no
-// engine. A newcomer takes an exam if it has no such answer (see specimens.go), or if a peer has ever failed one.
+// engine. A newcomer takes an exam if it has no such answer (see specimens.go), and one on each input
+// on which its peers have differed.
 
 // awaitsEntry reports whether the holder has yet to pass that exam.
 func (c *conduct) awaitsEntry() bool { return (c.replays || c.retakes) && c.standing < wire.Admitted }
@@ -47,7 +49,7 @@ func (s *Gateway) recount(stage int, now clock.Time) {
 }
 
 // countFirstAnswers decides nothing that hangs on a silent holder, which may be dead, or only cut off from this gateway.
-func (s *Gateway) countFirstAnswers(stage int, alive, present []*listing) (found wire.Findings, decided bool) {
+func (s *Gateway) countFirstAnswers(stage int, alive, present []*listing) (found wire.Docket, decided bool) {
 	known := s.knownFindings(stage)
 	winnerAmong := func(holders []*listing) wire.Tally {
 		var poll vote.Poll
@@ -117,7 +119,7 @@ func (s *Gateway) shutOut(l *listing, now clock.Time) {
 
 // letEnter is for a holder against which the first answers show nothing.
 func (s *Gateway) letEnter(l *listing, now clock.Time) {
-	_, hasExam := s.failedExamFor(l)
+	_, hasExam := s.disputeFor(l)
 	switch {
 	case !hasExam && l.conduct.replays:
 		s.admitIfNoSpecimen(l, now)
@@ -129,38 +131,64 @@ func (s *Gateway) letEnter(l *listing, now clock.Time) {
 	}
 }
 
-// failedExamFor returns the exam that a newcomer must retake, if there is one that suits its engine.
-func (s *Gateway) failedExamFor(l *listing) (failed wire.FailedExam, exists bool) {
-	failed = s.checks.courts[l.Stage].findings.Exam
-	return failed, failed.Number > 0 && failed.Specimen.Exists() == l.conduct.replays && l.conduct.standing < wire.Admitted
-}
-
-// judgeEntry rules on a newcomer that no voter contradicts. One that is contradicted waits for settle.
-func (s *Gateway) judgeEntry(e *exam, closed bool, now clock.Time) {
-	newcomer := e.sitters[0]
-	if !newcomer.conduct.awaitsEntry() || newcomer.awaited || differ(newcomer.answer, e.earlier.Answer) {
-		return
-	}
-	backed := e.expected != 0 && newcomer.answer == e.expected
-	for _, t := range e.sitters[1:] {
-		switch {
-		case t.answer == 0 || !t.admitted():
-		case newcomer.answer == 0:
-			s.rule(newcomer.listing, wire.KeptOut, now)
-			s.noteFailedExam(e, e.poll(func(t *sitter) bool { return t.admitted() }).Winner(), now)
-			return
-		case newcomer.answer != t.answer:
-			return
-		default:
-			backed = true
+// disputeFor returns the latest dispute that suits a holder's engine, and in which it has yet to give the right answer.
+func (s *Gateway) disputeFor(l *listing) (d wire.Dispute, exists bool) {
+	for _, d := range slices.Backward(s.checks.courts[l.Stage].findings.Disputes) {
+		if l.suits(d) && (d.Open() || l.conduct.upheld[d.Seed] != d.Right.Answer) {
+			return d, true
 		}
 	}
-	// It is not proven right by outliving those that outvoted it. A silent peer has no vote, so one that
-	// differs only from an earlier answer stays unjudged, until a peer speaks or none is left.
-	unopposed := newcomer.conduct.standing == wire.Unjudged && e.expected == 0 && !s.awaitsElder(newcomer.listing)
-	if backed || closed && unopposed {
-		s.rule(newcomer.listing, wire.Admitted, now)
-	} else if closed && e.earlier.Answer != 0 {
+	return d, false
+}
+
+func (l *listing) suits(d wire.Dispute) bool { return d.Specimen.Exists() == l.conduct.replays }
+
+// noteUpheld spares the sitters that have the winning answer from taking the exam again.
+func (s *Gateway) noteUpheld(e *exam) {
+	for _, t := range e.sitters {
+		if t.answer == 0 || t.answer != e.earlier.Answer {
+			continue
+		}
+		upheld := map[uint64]uint64{}
+		for _, d := range s.checks.courts[e.stage].findings.Disputes {
+			upheld[d.Seed] = t.conduct.upheld[d.Seed]
+		}
+		upheld[e.seed] = t.answer
+		t.conduct.upheld = upheld
+	}
+}
+
+// judgeEntry rules on a newcomer. One that is contradicted by a peer which still answers waits for settle.
+func (s *Gateway) judgeEntry(e *exam, closed bool, now clock.Time) {
+	newcomer := e.sitters[0]
+	if !newcomer.conduct.awaitsEntry() || newcomer.awaited || differ(newcomer.answer, e.earlier.Answer) || s.adjourned(e) {
+		return
+	}
+	peers := slices.DeleteFunc(slices.Clone(e.sitters), func(t *sitter) bool { return t.answer == 0 || !t.admitted() })
+	if slices.ContainsFunc(peers, func(t *sitter) bool { return differ(newcomer.answer, t.answer) && s.stillSits(t) }) {
+		return
+	}
+	// A peer's answer counts though the peer has gone, or a newcomer would be proven right by outliving it.
+	right := cmp.Or(e.earlier, e.poll(func(t *sitter) bool { return t.admitted() }).Winner(), e.precedent)
+	switch {
+	case right.Machines == 0:
+		heard := !s.awaitsElder(newcomer.listing, now) && !slices.ContainsFunc(e.sitters, func(t *sitter) bool { return s.waitsFor(e, t, now) })
+		if heard && newcomer.conduct.standing == wire.Unjudged {
+			s.admitOrExamine(newcomer.listing, now)
+		}
+	case newcomer.answer != 0 && newcomer.answer == right.Answer:
+		s.admitOrExamine(newcomer.listing, now)
+	case closed || newcomer.answer == 0 && len(peers) > 0:
 		s.rule(newcomer.listing, wire.KeptOut, now)
+		s.noteRuling(e, right, now)
+	}
+}
+
+// admitOrExamine is for a newcomer that has passed an exam, which may not be its last.
+func (s *Gateway) admitOrExamine(l *listing, now clock.Time) {
+	if _, hasExam := s.disputeFor(l); hasExam {
+		s.checks.summon(l)
+	} else {
+		s.rule(l, wire.Admitted, now)
 	}
 }

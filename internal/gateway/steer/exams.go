@@ -23,15 +23,15 @@ const (
 )
 
 type exam struct {
-	stage    int
-	seed     uint64
-	specimen wire.Specimen // in place of the seed's input, if the sitters replay
-	expected uint64        // a peer's earlier answer to a newcomer's input, or 0
-	earlier  wire.Tally    // the outcome when it was first held, if a newcomer retakes it
-	number   int           // as in wire.FailedExam
-	began    clock.Time
-	sitters  []*sitter
-	hasPanel bool
+	stage     int
+	seed      uint64
+	specimen  wire.Specimen // in place of the seed's input, if the sitters replay
+	precedent wire.Tally    // a peer's earlier answer to a newcomer's input
+	earlier   wire.Tally    // the ruling on this input, if there has been one
+	takenUpAt clock.Time    // when this gateway took it up, if another has adjourned it
+	began     clock.Time
+	sitters   []*sitter
+	hasPanel  bool
 }
 
 // sitter is one holder's part in an exam.
@@ -73,10 +73,12 @@ func (s *Gateway) examine(subject *listing, now clock.Time) {
 		return
 	}
 	e := &exam{stage: subject.Stage, seed: s.config.Random.Uint64(), began: now, sitters: []*sitter{{listing: subject, askedAt: now, awaited: true}}}
-	if failed, retakes := s.failedExamFor(subject); retakes {
-		e.number, e.seed, e.specimen, e.earlier, e.expected = failed.Number, failed.Seed, failed.Specimen, failed.Right, failed.Right.Answer
+	if d, retakes := s.disputeFor(subject); retakes && d.Open() {
+		return // it is called to the adjourned exam
+	} else if retakes {
+		e.seed, e.specimen, e.earlier = d.Seed, d.Specimen, d.Right
 	} else if subject.conduct.replays {
-		e.specimen, e.expected = s.specimenFor(subject, now)
+		e.specimen, e.precedent = s.specimenFor(subject, now)
 	}
 	tries := func(other *exam) bool {
 		return other.stage == e.stage && other.untried() && sameRequest(other.specimen, e.specimen)
@@ -85,7 +87,7 @@ func (s *Gateway) examine(subject *listing, now clock.Time) {
 		return
 	}
 	s.Advise(&subject.peer, e.check(false), now)
-	if subject.conduct.awaitsEntry() && !e.untried() { // it would get in with no comparison if its peers were lost meanwhile
+	if subject.conduct.awaitsEntry() && e.precedent.Answer != 0 { // it would get in with no comparison if its peers were lost meanwhile
 		s.askPanel(e, now)
 	}
 	s.checks.exams = append(s.checks.exams, e)
@@ -166,7 +168,8 @@ func (s *Gateway) takeChecked(l *listing, m *wire.Checked, now clock.Time) {
 		if t.answer != 0 && e.specimen.Exists() {
 			l.conduct.precedent = wire.Precedent{Specimen: e.specimen, Answer: t.answer}
 		}
-		if !e.hasPanel && (t.answer != 0 || e.specimen.Exists()) { // some engine has computed a specimen
+		upheld := t.answer != 0 && t.answer == e.earlier.Answer && !t.admitted()
+		if !e.hasPanel && !upheld && (t.answer != 0 || e.specimen.Exists()) { // some engine has computed a specimen
 			s.askPanel(e, now)
 		}
 	case differ(m.Answer, t.answer) || m.Changed:
@@ -185,11 +188,15 @@ func differ(a, b uint64) bool { return a != 0 && b != 0 && a != b }
 
 // advance takes an exam as far as its answers allow.
 func (s *Gateway) advance(e *exam, now clock.Time) {
+	if d, exists := s.checks.courts[e.stage].findings.Dispute(e.seed); exists {
+		e.earlier = d.Right // another gateway may have ruled
+	}
 	waits := func() bool {
 		return slices.ContainsFunc(e.sitters, func(t *sitter) bool { return s.waitsFor(e, t, now) })
 	}
 	answered := slices.DeleteFunc(slices.Clone(e.sitters), func(t *sitter) bool { return t.answer == 0 })
-	disputed := slices.ContainsFunc(answered, func(t *sitter) bool { return t.answer != cmp.Or(e.earlier.Answer, answered[0].answer) })
+	dissents := func(t *sitter) bool { return t.answer != cmp.Or(e.earlier.Answer, answered[0].answer) }
+	disputed := s.adjourned(e) || slices.ContainsFunc(answered, dissents)
 	// A machine that no other bears out can be compared only with itself.
 	alone := !slices.ContainsFunc(answered, func(t *sitter) bool { return t.Host != answered[0].Host })
 	closed := !waits() || e.late(now)
@@ -210,11 +217,12 @@ func (s *Gateway) advance(e *exam, now clock.Time) {
 	if disputed {
 		s.settle(e, now)
 	}
+	s.noteUpheld(e)
 	s.judgeEntry(e, !waits() || e.late(now), now)
 	s.tellPasses(e, now)
 	switch {
 	case waits():
-	case e.adjourned():
+	case s.adjourned(e):
 		s.askAgain(e, now)
 	default:
 		if s.seemsFatal(e) {

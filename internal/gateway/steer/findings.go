@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"fernhollow.example/baton/internal/gateway/health"
-	"fernhollow.example/baton/internal/gateway/vote"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
@@ -15,13 +14,14 @@ import (
 
 // court is what the gateway knows of one stage's votes.
 type court struct {
-	findings wire.Findings
-	program  string        // of the holders that they are about
-	specimen wire.Specimen // the latest
-	fatal    *exam         // the latest whose specimen may have ended an engine
-	open     bool          // there is news to count, or a holder that is not admitted
-	lost     []lostVoter
-	drained  bool // the last winner to leave was drained, and none has been admitted since
+	findings  wire.Docket
+	program   string        // of the holders that they are about
+	specimen  wire.Specimen // the latest
+	fatal     *exam         // the latest whose specimen may have ended an engine
+	open      bool          // there is news to count, or a holder that is not admitted
+	adjourned bool          // its holders get no work, since a dispute is open
+	lost      []lostVoter
+	drained   bool // the last winner to leave was drained, and none has been admitted since
 }
 
 // lostVoter is an admitted holder that has left the directory without a drain.
@@ -41,20 +41,28 @@ func (s *Gateway) column(stage int) (column []*listing) {
 // noteDelisted comes before the holder's verdict is changed.
 func (c *checks) noteDelisted(l *listing, now clock.Time) {
 	court := &c.courts[l.Stage]
-	if drawn := court.findings.First.Machines > 0 && court.findings.First.Answer == 0; drawn || l.admitted() {
-		court.drained = l.Leaving
-	}
+	court.noteLeft(l)
 	if l.admitted() && !l.Leaving {
 		court.lost = append(court.lostLately(now), lostVoter{l, now, l.Verdict == health.Gone})
 	}
 }
 
+// noteLeft is for a holder that has exited or is delisted. While the directory is down, only the first happens.
+func (c *court) noteLeft(l *listing) {
+	drawn := c.findings.First.Machines > 0 && c.findings.First.Answer == 0
+	if !l.conduct.left && (drawn || l.admitted()) {
+		l.conduct.left, c.drained, c.open = true, l.Leaving, true
+	}
+}
+
 // noteAdmitted ends the wait for a voter that is back.
 func (c *court) noteAdmitted(l *listing) {
-	c.drained = false
-	c.lost = slices.DeleteFunc(c.lost, func(v lostVoter) bool {
-		return v.Host == l.Host && roster.PublicName(v.Name) == roster.PublicName(l.Name)
-	})
+	c.drained, l.conduct.left = false, false
+	c.lost = slices.DeleteFunc(c.lost, func(v lostVoter) bool { return v.returnsAs(l) })
+}
+
+func (v lostVoter) returnsAs(l *listing) bool {
+	return v.Host == l.Host && roster.PublicName(v.Name) == roster.PublicName(l.Name)
 }
 
 // noteConvicted keeps the findings though no peer was there to outvote the holder.
@@ -67,8 +75,7 @@ func (c *checks) noteConvicted(l *listing) {
 // noteChangedReplay has newcomers replay the specimen to which a holder has changed its answer.
 func (s *Gateway) noteChangedReplay(l *listing, now clock.Time) {
 	if first := l.conduct.firstReplay; first.Answer != 0 && l.admitted() {
-		poll := vote.Poll{Ballots: []vote.Ballot{l.ballot(first.Answer)}}
-		s.noteFailedExam(&exam{stage: l.Stage, specimen: first.Specimen}, poll.Winner(), now)
+		s.noteRuling(&exam{stage: l.Stage, seed: first.Answer, specimen: first.Specimen}, l.alone(first.Answer), now)
 	}
 }
 
@@ -93,50 +100,60 @@ func (s *Gateway) winners(stage int, now clock.Time) []*listing {
 func (s *Gateway) dropLapsedFindings(stage int, now clock.Time) {
 	c, column := &s.checks.courts[stage], s.column(stage)
 	if len(column) > 0 && column[0].info.Program != c.program {
-		c.findings, c.lost, c.program = wire.Findings{}, nil, column[0].info.Program
+		c.findings, c.lost, c.program = wire.Docket{}, nil, column[0].info.Program
 	}
 	undrained := !c.drained || slices.ContainsFunc(column, func(l *listing) bool { return l.admitted() && !l.Leaving })
 	if stands := c.findings.Contested && undrained || len(s.winners(stage, now)) > 0; !stands {
-		c.findings = wire.Findings{}
+		c.findings = wire.Docket{}
 	}
 }
 
-// takeFindings believes the holder over what it has been sent, which may have been lost with a link.
 func (c *checks) takeFindings(l *listing, m *wire.Findings) {
-	if l.conduct.findings != *m {
-		l.conduct.findings = *m
-		c.reopen(l.Stage)
+	if m.Afresh {
+		l.conduct.findings = wire.Docket{}
 	}
+	l.conduct.findings = l.conduct.findings.With(m.Docket)
+	c.reopen(l.Stage)
 }
 
 // knownFindings returns the gateway's findings on a stage, and those of its holders.
-func (s *Gateway) knownFindings(stage int) []wire.Findings {
-	known := []wire.Findings{s.checks.courts[stage].findings}
+func (s *Gateway) knownFindings(stage int) []wire.Docket {
+	known := []wire.Docket{s.checks.courts[stage].findings}
 	for _, l := range s.column(stage) {
-		if l.Verdict != health.Gone && !slices.Contains(known, l.conduct.findings) {
+		if l.Verdict != health.Gone {
 			known = append(known, l.conduct.findings)
 		}
 	}
 	return known
 }
 
-// noteFailedExam makes it the one that newcomers take, so that a restart does not clear the holder that failed it.
-func (s *Gateway) noteFailedExam(e *exam, right wire.Tally, now clock.Time) {
-	f := &s.checks.courts[e.stage].findings
-	if e.number == 0 {
-		e.number = f.Exam.Number + 1
+// noteRuling has every process take the exam, so that a restart does not clear the holder that failed it.
+func (s *Gateway) noteRuling(e *exam, right wire.Tally, now clock.Time) {
+	if right.Answer != 0 {
+		s.noteDispute(e.stage, wire.Dispute{Seed: e.seed, Specimen: e.specimen, Right: right}, now)
 	}
-	failed := wire.FailedExam{Number: e.number, Seed: e.seed, Specimen: e.specimen, Right: right}
-	*f = f.With(wire.Findings{First: f.First, Contested: true, Exam: failed})
-	s.tellFindings(e.stage, now)
+}
+
+func (s *Gateway) noteDispute(stage int, d wire.Dispute, now clock.Time) {
+	f := &s.checks.courts[stage].findings
+	if known, exists := f.Dispute(d.Seed); exists && known.Right.Answer == d.Right.Answer {
+		d.Number = known.Number
+	} else if len(f.Disputes) > 0 {
+		d.Number = f.Disputes[len(f.Disputes)-1].Number + 1
+	}
+	*f = f.With(wire.Docket{First: f.First, Contested: true, Disputes: []wire.Dispute{d}})
+	s.tellFindings(stage, now)
 }
 
 func (s *Gateway) tellFindings(stage int, now clock.Time) {
 	for _, l := range s.column(stage) {
-		c := &l.conduct
-		if more := c.findings.With(s.checks.courts[stage].findings); more != c.findings && c.told && l.Verdict != health.Gone {
-			c.findings = more
-			s.Advise(&l.peer, &more, now)
+		if !l.conduct.told || l.Verdict == health.Gone {
+			continue
+		}
+		before := l.conduct.findings
+		l.conduct.findings = before.With(s.checks.courts[stage].findings)
+		for _, news := range l.conduct.findings.Since(before) {
+			s.Advise(&l.peer, news, now)
 		}
 	}
 }

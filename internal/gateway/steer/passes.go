@@ -25,7 +25,7 @@ func (s *Gateway) tellPasses(e *exam, now clock.Time) {
 
 // passes reports whether a sitter's answer wins, whatever the rest of the panel says. One that is alone must have repeated it.
 func (s *Gateway) passes(e *exam, t *sitter, now clock.Time) bool {
-	if t.answer == 0 || !t.admitted() || t.conduct.suspendedBy != nil {
+	if t.answer == 0 || !t.admitted() || s.checks.courts[e.stage].adjourned {
 		return false
 	}
 	poll := e.poll(func(other *sitter) bool { return other.answer != 0 })

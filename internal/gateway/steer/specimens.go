@@ -1,8 +1,10 @@
 package steer
 
 import (
+	"cmp"
 	"slices"
 
+	"fernhollow.example/baton/internal/gateway/vote"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -25,7 +27,9 @@ func sameRequest(a, b wire.Specimen) bool {
 
 // untried reports whether no engine is known to have replayed the exam's specimen. A replay is not quite the call
 // that has worked, since it also exports, so only one engine at a time gets such a specimen.
-func (e *exam) untried() bool { return e.specimen.Exists() && e.expected == 0 && !e.hasPanel }
+func (e *exam) untried() bool {
+	return e.specimen.Exists() && cmp.Or(e.earlier, e.precedent).Answer == 0 && !e.hasPanel
+}
 
 // latestSpecimen returns none if the engine that first replayed it has not been heard of since.
 func (s *Gateway) latestSpecimen(stage int) wire.Specimen {
@@ -45,27 +49,34 @@ func (s *Gateway) takePrecedent(l *listing, m *wire.Precedent) {
 }
 
 // specimenFor gives a newcomer one that a peer has already answered, so that it can be compared though all are silent.
-func (s *Gateway) specimenFor(subject *listing, now clock.Time) (specimen wire.Specimen, answer uint64) {
+func (s *Gateway) specimenFor(subject *listing, now clock.Time) (specimen wire.Specimen, answer wire.Tally) {
 	specimen = s.latestSpecimen(subject.Stage)
 	var peers []*listing
 	if subject.conduct.awaitsEntry() || !specimen.Exists() {
 		peers = slices.DeleteFunc(s.winners(subject.Stage, now), func(l *listing) bool { return l.conduct.precedent.Answer == 0 })
 	}
 	if len(peers) == 0 {
-		return specimen, 0
+		return specimen, answer
 	}
-	p := peers[s.config.Random.IntN(len(peers))].conduct.precedent
-	return p.Specimen, p.Answer
+	peer := peers[s.config.Random.IntN(len(peers))]
+	return peer.conduct.precedent.Specimen, peer.alone(peer.conduct.precedent.Answer)
+}
+
+// alone returns the tally of an answer that only this holder has given.
+func (l *listing) alone(answer uint64) wire.Tally {
+	return vote.Poll{Ballots: []vote.Ballot{l.ballot(answer)}}.Winner()
 }
 
 // admitIfNoSpecimen lets a new fleet take its first request. Each holder asks for a check once it has begun one.
 func (s *Gateway) admitIfNoSpecimen(l *listing, now clock.Time) {
-	if specimen, _ := s.specimenFor(l, now); !specimen.Exists() && l.conduct.standing == wire.Unjudged && !s.awaitsElder(l) {
+	if specimen, _ := s.specimenFor(l, now); !specimen.Exists() && l.conduct.standing == wire.Unjudged && !s.awaitsElder(l, now) {
 		s.rule(l, wire.Admitted, now)
 	}
 }
 
-// awaitsElder reports whether an older peer is listed, and has yet to say whether it has a specimen.
-func (s *Gateway) awaitsElder(l *listing) bool {
-	return slices.ContainsFunc(s.column(l.Stage), func(peer *listing) bool { return peer.joined() < l.joined() && peer.untold() })
+// awaitsElder reports whether an older peer may be alive, and has yet to say whether it has a specimen.
+func (s *Gateway) awaitsElder(l *listing, now clock.Time) bool {
+	untold := func(peer *listing) bool { return peer.joined() < l.joined() && peer.untold() }
+	silent := func(peer *listing) bool { return !s.mayAnswer(peer) }
+	return slices.ContainsFunc(s.column(l.Stage), untold) || slices.ContainsFunc(s.winners(l.Stage, now), silent)
 }

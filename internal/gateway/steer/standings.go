@@ -24,17 +24,18 @@ type conduct struct {
 	replays  bool   // it takes specimens in their place
 	first    uint64 // its first answer, or 0 if it has none that it can repeat
 	told     bool   // it has told its standing
-	retakes  bool   // its first answer is right, but it has yet to pass the exam that a peer failed
+	retakes  bool   // its first answer is right, but it has yet to pass the exams that peers have failed
 	standing wire.Standing
 	since    clock.Time // as in vote.Ballot
 	// precedent is its latest answer to a specimen that this gateway knows of.
 	precedent wire.Precedent
-	passedAt  clock.Time    // when it was asked in the latest exam that it has passed
-	findings  wire.Findings // that it has, or has been sent
+	passedAt  clock.Time  // when it was asked in the latest exam that it has passed
+	findings  wire.Docket // that it has, or has been sent
 	// firstReplay is the precedent that it repeats in place of a first answer.
 	firstReplay wire.Precedent
-	// suspendedBy is the adjourned exam until whose end it gets no work.
-	suspendedBy *exam
+	// upheld has its answers that have won disputes, by seed.
+	upheld map[uint64]uint64
+	left   bool // its exit has been noted
 }
 
 type checks struct {
@@ -79,7 +80,7 @@ func (s *Gateway) setStanding(l *listing, standing wire.Standing, since, now clo
 	if l.admitted() && standing == wire.Convicted {
 		s.checks.noteConvicted(l)
 	}
-	if standing == wire.Admitted && l.conduct.suspendedBy != nil {
+	if standing == wire.Admitted && s.checks.courts[l.Stage].adjourned {
 		reason = whySuspended
 	}
 	l.conduct.standing, l.conduct.since = standing, since
@@ -153,6 +154,7 @@ func (s *Gateway) reviewVotes(now clock.Time) {
 		if c.courts[stage].open {
 			s.recount(stage, now)
 		}
+		s.followAdjournments(stage, now)
 	}
 	for _, e := range slices.Clone(c.exams) { // one that is waited for may have fallen silent
 		s.advance(e, now)

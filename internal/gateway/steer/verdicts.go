@@ -56,6 +56,9 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 		l.standing = standing{}
 		return
 	}
+	if h.Verdict == health.Gone {
+		s.checks.courts[l.Stage].noteLeft(l)
+	}
 	if h.HeardAt > l.advisedAt && h.Verdict <= health.Broken {
 		l.advisedAt = h.HeardAt
 		s.advise(l, now)

@@ -98,6 +98,22 @@ func (p Poll) Lead(unheard ...string) (votes, lead int) {
 	return votes, lead
 }
 
+// Final reports whether no other answer could win, however some more processes voted. Their answers are not read.
+func (p Poll) Final(unheard []Ballot) bool {
+	winner := p.Winner().Answer
+	for _, rival := range p.sides(false) {
+		full := Poll{slices.Clone(p.Ballots), p.Earlier}
+		for _, b := range unheard {
+			b.Answer = cmp.Or(rival.answer, ^winner)
+			full.Ballots = append(full.Ballots, b)
+		}
+		if other := full.Winner().Answer; other != 0 && other != winner {
+			return false
+		}
+	}
+	return true
+}
+
 // sides returns at least two, the best first.
 func (p Poll) sides(byProcess bool) []*side {
 	var sides []*side

@@ -76,7 +76,7 @@ func (h *Holder) wantsChecks() bool {
 	case j.standing == wire.Admitted:
 		return h.config.Sample.Answer != 0 || h.probes.latest.Exists()
 	default:
-		return len(h.owners) > 0 && (h.replays() || j.findings.Exam.Number > 0)
+		return len(h.owners) > 0 && (h.replays() || len(j.findings.Disputes) > 0)
 	}
 }
 
@@ -180,7 +180,9 @@ func (c probeCall) finish(h *Holder, err error, now clock.Time) {
 	if digest != 0 {
 		p.notePace(p.spent*warmup.MaxPositions/time.Duration(c.probe.Positions()), now)
 	}
-	p.paidAt = max(p.paidAt, now) + probeShare*min(p.spent, p.took)
+	if h.judgement.standing >= wire.Admitted { // until then, a probe takes no time from requests
+		p.paidAt = max(p.paidAt, now) + probeShare*min(p.spent, p.took)
+	}
 	p.running, p.spent, p.took = nil, 0, min(p.spent, p.mostCharge())
 	h.putOffCheck(now)
 	asked := &p.waiting[0]

@@ -24,7 +24,7 @@ const maxInstances = wire.MaxConvictions / 4
 type judgement struct {
 	standing   wire.Standing
 	admittedAt clock.Time
-	findings   wire.Findings
+	findings   wire.Docket
 	instances  wire.Makers // that this process has been
 	convicted  wire.Makers
 	departed   wire.Makers
@@ -50,7 +50,10 @@ func (h *Holder) tellStanding(o *owner, now clock.Time) {
 		h.coder.Send(o.link, h.probes.precedent())
 	}
 	if h.config.Sample != nil {
-		h.coder.Send(o.link, &h.judgement.findings)
+		h.coder.Send(o.link, &wire.Findings{Afresh: true})
+		for _, part := range h.judgement.findings.Since(wire.Docket{}) {
+			h.coder.Send(o.link, part)
+		}
 		h.coder.Send(o.link, h.judged(now))
 	}
 }
@@ -68,9 +71,10 @@ func (h *Holder) takeRuling(m *wire.Ruling, now clock.Time) error {
 }
 
 func (h *Holder) takeFindings(m *wire.Findings) {
-	if more := h.judgement.findings.With(*m); more != h.judgement.findings {
-		h.judgement.findings = more
-		h.tellOwners(&more, nil)
+	before := h.judgement.findings
+	h.judgement.findings = before.With(m.Docket)
+	for _, news := range h.judgement.findings.Since(before) {
+		h.tellOwners(news, nil)
 	}
 }
 

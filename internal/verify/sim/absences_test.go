@@ -2,10 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/known"
+	"fernhollow.example/baton/internal/gateway/steer"
 )
 
 func TestDeadVotersShieldNoWrongMachine(t *testing.T) {
@@ -16,8 +17,48 @@ func TestDeadVotersShieldNoWrongMachine(t *testing.T) {
 	}
 	s.spoilSteadily()
 	s.runFor(5 * time.Second)
+	s.expectNoWrongAnswers()
+	s.runFor(40 * time.Second) // they might have been started again, and backed it
 	s.expectOut(s.processes[0].name)
 	s.expectService()
+}
+
+func TestAVoteWaitsForNoVoterThatCannotTurnItRound(t *testing.T) {
+	for name, leave := range map[string]func(*dispute){
+		"two are drained": func(d *dispute) { d.sound[0].drain(); d.sound[1].drain() },
+		"one is killed":   func(d *dispute) { d.kill(d.sound[0]) },
+		"one of two is back": func(d *dispute) {
+			d.kill(d.sound...)
+			d.after(4*time.Second, func() { d.join(3) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newChecked(t, 5, oneCheckedStage)
+			s.runFor(time.Second)
+			leave(&dispute{script: s, sound: s.processes[3:5]})
+			s.spoilSteadily()
+			s.runFor(5 * time.Second)
+			s.expectOut(s.processes[0].name)
+			s.expectService()
+		})
+	}
+}
+
+func TestAnAdjournmentCostsASoundStreamOnlyTime(t *testing.T) {
+	for _, change := range []func(*setup){standbys, func(*setup) {}} {
+		s := newChecked(t, 5, change)
+		c := s.request(100, 3000)
+		s.awaitTokens(c, 5)
+		others := slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool {
+			return p.holder == nil || p.info.Stage != 0 || p == s.at(c, 0)
+		})
+		for _, p := range others[:2] {
+			s.freezeFor(p, betweenTurns, 10*time.Second)
+		}
+		s.flaws = append(s.flaws, flaw{replica: others[2].info.Replica, share: 1, spares: sparesFirstInput})
+		s.awaitConviction(others[2])
+		s.finish()
+	}
 }
 
 func TestStagesThatWereNeverReachedShieldNoWrongMachine(t *testing.T) {
@@ -95,39 +136,120 @@ func TestARestartClearsNoMachineThatWasConvictedAlone(t *testing.T) {
 	}
 }
 
-func stillServes(p *process) error {
-	if p.holder.Miscomputes() == nil {
-		return fmt.Errorf("%v computes wrongly, and serves", p)
+// newWrongMinority has some sound machines, and as many younger ones that go wrong once all sound ones but the first are away.
+func newWrongMinority(t *testing.T, size int, leave func(d *dispute), change ...func(*setup)) *dispute {
+	t.Helper()
+	d := &dispute{script: newChecked(t, size, append(change, oneCheckedStage)...)}
+	d.sound = slices.Clone(d.processes[:size])
+	d.runFor(time.Second)
+	for i := range size {
+		d.wrong = append(d.wrong, d.joinChecked(size+i, false))
 	}
-	return nil
+	leave(d)
+	d.runFor(500 * time.Millisecond)
+	for _, p := range d.wrong {
+		d.flaws = append(d.flaws, flaw{replica: p.info.Replica, share: 1, spares: sparesFirstInput})
+	}
+	d.runFor(7 * time.Second)
+	return d
 }
 
-// The gateway sees the same as in TestASilentOrSlowPeerDelaysNoVote, where the pair is right.
-func TestKnownAWrongPairWinsWhileASoundMachineIsPaused(t *testing.T) {
-	s := newChecked(t, 2, oneCheckedStage)
+func (d *dispute) pauseAllButOne() {
+	for _, p := range d.sound[1:] {
+		d.freezeFor(p, betweenTurns, 25*time.Second)
+	}
+}
+
+func (s *script) expectNoWrongAnswers() {
+	s.t.Helper()
+	wrong := s.wrongAnswers()
+	s.expect(wrong == 0, "%d answers were wrong", wrong)
+}
+
+func TestMachinesWithOneFaultDoNotWinWhileSoundOnesAreAway(t *testing.T) {
+	for size := 2; size <= 3; size++ {
+		for name, play := range map[string]func(*testing.T) *dispute{
+			"paused": func(t *testing.T) *dispute { return newWrongMinority(t, size, (*dispute).pauseAllButOne) },
+			"paused, and the gateway restarts": func(t *testing.T) *dispute {
+				d := newWrongMinority(t, size, (*dispute).pauseAllButOne)
+				d.crash(d.gateway(), betweenTurns, false, false)()
+				return d
+			},
+			"paused, and the wrong ones restart": func(t *testing.T) *dispute {
+				d := newWrongMinority(t, size, (*dispute).pauseAllButOne)
+				d.kill(d.wrong...)
+				d.runFor(3 * time.Second)
+				d.startAgain(d.wrong)
+				return d
+			},
+			"killed": func(t *testing.T) *dispute {
+				d := newWrongMinority(t, size, func(d *dispute) { d.kill(d.sound[1:]...) })
+				d.expectNoWrongAnswers()
+				d.startAgain(d.sound[1:])
+				return d
+			},
+		} {
+			t.Run(fmt.Sprint(size, name), func(t *testing.T) {
+				d := play(t)
+				d.expectNoWrongAnswers()
+				d.runFor(10 * time.Second)
+				d.expectRulingsStand()
+				d.expectService()
+			})
+		}
+	}
+}
+
+// faultOnOneInput spares all inputs but the next fresh one that it meets.
+func faultOnOneInput(seen map[uint32]bool) func(seed uint32) bool {
+	var bad *uint32
+	return func(seed uint32) bool {
+		if bad == nil && !sparesFirstInput(seed) && !seen[seed] {
+			bad, seen[seed] = &seed, true
+		}
+		return bad == nil || seed != *bad
+	}
+}
+
+func TestEveryGatewaySuspendsADisputedStage(t *testing.T) {
+	s := newChecked(t, 3, oneCheckedStage, func(s *setup) { s.gateways = 3 })
 	s.runFor(time.Second)
-	pair := []*process{s.joinChecked(2, false), s.joinChecked(3, false)}
-	s.freezeFor(s.processes[1], betweenTurns, 10*time.Second)
-	s.runFor(500 * time.Millisecond)
-	for _, p := range pair {
-		s.flaws = append(s.flaws, flaw{replica: p.info.Replica, share: 1, spares: sparesFirstInput})
+	s.freezeFor(s.processes[2], betweenTurns, 15*time.Second)
+	s.flaws = append(s.flaws, flaw{share: 1, spares: faultOnOneInput(map[uint32]bool{})})
+	s.runFor(10 * time.Second)
+	for _, p := range s.processes[3:] {
+		s.expect(p.owner.Holders()[0].State != "serving", "the view of %v is %+v", p, p.owner.Holders())
 	}
-	s.runFor(9 * time.Second)
-	known.Fails(t, "wrong-pair-outvotes-one", stillServes(pair[0]))
+	s.runFor(12 * time.Second)
+	s.expectOut(s.processes[0].name)
+	s.expectService()
 }
 
-func TestKnownALaterDisputeLetsAnEarlierLoserRestart(t *testing.T) {
-	s := newChecked(t, 4, oneCheckedStage)
-	s.spoilSteadily()
-	s.awaitConviction(s.processes[0])
-	s.crash(s.processes[0], betweenTurns, false, false)
-	secondFault := map[uint32]bool{}
-	s.flaws[0].spares = func(seed uint32) bool { return sparesFirstInput(seed) || secondFault[seed] }
-	s.flaws = append(s.flaws, flaw{replica: 1, share: 1, spares: func(seed uint32) bool {
-		secondFault[seed] = true
-		return sparesFirstInput(seed)
-	}})
-	s.awaitConviction(s.processes[1])
-	s.runFor(5 * time.Second)
-	known.Fails(t, "later-dispute-clears-loser", stillServes(s.joinChecked(0, false)))
+func TestLaterDisputesLetNoEarlierLoserRestart(t *testing.T) {
+	const losers = 12 // more than an engine's burst of checks
+	d := &dispute{script: newChecked(t, 3, oneCheckedStage)}
+	disputed := map[uint32]bool{}
+	for replica := 3; replica < 3+losers; replica++ {
+		p := d.joinChecked(replica, false)
+		serves := func(h steer.HolderView) bool { return h.Name == p.name && h.State == "serving" }
+		d.expect(slices.ContainsFunc(d.gateway().owner.Holders(), serves), "a sound newcomer waits after %d disputes", len(disputed))
+		d.flaws = append(d.flaws, flaw{replica: replica, share: 1, spares: faultOnOneInput(disputed)})
+		d.awaitConviction(p)
+		d.wrong = append(d.wrong, p)
+		d.kill(p)
+	}
+	d.crash(d.gateway(), betweenTurns, false, false)()
+	d.runFor(10 * time.Second)
+	d.startAgain(d.wrong)
+	d.expectRulingsStand()
+}
+
+func TestAMachineThatMissedADisputeTakesItsExam(t *testing.T) {
+	s := newChecked(t, 6, oneCheckedStage)
+	s.runFor(time.Second)
+	s.freezeFor(s.processes[1], betweenTurns, 10*time.Second)
+	spares := faultOnOneInput(map[uint32]bool{})
+	s.flaws = append(s.flaws, flaw{share: 1, spares: spares}, flaw{replica: 1, share: 1, spares: spares})
+	s.runFor(25 * time.Second)
+	s.expectOut(s.processes[0].name, s.processes[1].name)
 }

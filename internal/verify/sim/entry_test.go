@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -90,14 +89,35 @@ func TestAPeerIsAskedAlongWithANewcomer(t *testing.T) {
 	s.expect(asked == 2, "measured: %d engines were asked before the first answered", asked)
 }
 
-// Only one engine at a time gets an input that none has replayed yet, so the peer is never asked.
-func TestKnownANewcomerWhoseOnlyPeerDiesInItsCheckGetsIn(t *testing.T) {
+func TestANewcomerDoesNotOutliveAPeerThatDiesInItsCheck(t *testing.T) {
 	s := newWithWrongNewcomer(t, func(*script, *process) {})
 	s.awaitNewCheck()
 	s.runFor(50 * time.Millisecond)
 	s.crash(s.processes[0], betweenTurns, false, false)
 	s.runFor(2 * time.Minute)
-	known.Fails(t, "lost-peer-admits-newcomer", atMost("wrong answers", s.wrongAnswers(), 0))
+	s.expectNoWrongAnswers()
+}
+
+func TestANewcomerDoesNotOutliveASilentPeer(t *testing.T) {
+	s := newWithWrongNewcomer(t, silenceFor4s)
+	s.runFor(3 * time.Second)
+	s.crash(s.processes[0], betweenTurns, false, false)
+	s.runFor(2 * time.Minute)
+	s.expectNoWrongAnswers()
+}
+
+func TestAPeerThatIsPausedBeforeItsFirstCheckLetsNoWrongNewcomerIn(t *testing.T) {
+	s := newChecked(t, 1, replaying)
+	s.newClient(0, 20, 10)
+	told := false
+	s.overhear = func(m wire.Message) {
+		judged, ok := m.(*wire.Judged)
+		told = told || ok && judged.Specimen.Exists()
+	}
+	s.await("a specimen", func() bool { return told })
+	s.freezeFor(s.processes[0], betweenTurns, 15*time.Second)
+	s.startWrongNewcomer()
+	s.expectNoWrongAnswers()
 }
 
 func (s *script) awaitNewCheck() {
@@ -163,7 +183,6 @@ func TestAPeerThatHasGoneKeepsNoNewcomerOut(t *testing.T) {
 		s.request(20, 10)
 		s.runFor(time.Second)
 		heal := s.block(flawed, s.gateway())
-		s.startStage(9, 0, "", false)
 		s.runFor(3 * time.Second)
 		s.crash(flawed, betweenTurns, false, false)
 		if heard {
@@ -171,7 +190,9 @@ func TestAPeerThatHasGoneKeepsNoNewcomerOut(t *testing.T) {
 		} else {
 			s.runFor(time.Minute)
 		}
-		s.runFor(5 * time.Second)
+		s.runFor(4 * time.Second)
+		s.startStage(9, 0, "", false)
+		s.runFor(time.Second)
 		c := s.newClient(0, 10, 5)
 		s.runFor(500 * time.Millisecond)
 		s.expect(c.done && c.err == nil && slices.Equal(c.request.Seen, c.want), "a request got %v and error %v, want %v", c.request.Seen, c.err, c.want)

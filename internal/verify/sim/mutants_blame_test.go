@@ -83,16 +83,16 @@ var checksMutants = []policyMutant{
 		{"gateway/steer/entry.go", "append(poll.Earlier, f.First)", "append(poll.Earlier, f.First)[:0]"},
 	}},
 	{"stages keep the findings", "TestNoKillOrRestartOverturnsARuling", []patch{
-		{"stage/holder/standing.go", "h.coder.Send(o.link, &h.judgement.findings)", ""},
+		{"stage/holder/standing.go", "findings.Since(wire.Docket{})", "findings.Since(h.judgement.findings)"},
 	}},
 	{"gateways keep the findings", "TestNoKillOrRestartOverturnsARuling", []patch{
 		{"gateway/steer/findings.go", "c.findings.Contested && undrained", "false && undrained"},
 	}},
 	{"a drain ends the findings", "TestADrainOfEveryProcessMakesWayForOtherWeights", []patch{
-		{"gateway/steer/findings.go", "court.drained = l.Leaving", ""},
+		{"gateway/steer/findings.go", "true, l.Leaving, true", "true, false, true"},
 	}},
 	{"newcomers retake a failed exam", "TestNoKillOrRestartOverturnsARuling", []patch{
-		{"gateway/steer/entry.go", "failed.Number > 0 &&", "false &&"},
+		{"gateway/steer/entry.go", "l.suits(d) &&", "false &&"},
 	}},
 	{"neighbours fill a panel", "TestAWrongProcessIsOutvotedByItsNeighbours", []patch{
 		{"gateway/steer/exams.go", "(neighbours || ", "(neighbours && enough > panelSize || "},
@@ -105,10 +105,10 @@ var checksMutants = []policyMutant{
 		{"gateway/steer/entry.go", "s.knownFindings(stage)", "s.knownFindings(stage)[:0]"},
 	}},
 	{"a newcomer's peers are asked at once", "TestAPeerIsAskedAlongWithANewcomer", []patch{
-		{"gateway/steer/exams.go", "if subject.conduct.awaitsEntry() && !e.untried() {", "if false {"},
+		{"gateway/steer/exams.go", "if subject.conduct.awaitsEntry() && e.precedent.Answer != 0 {", "if false {"},
 	}},
-	{"a silent peer's earlier answer", "TestSilentPeersLetNoWrongNewcomerIn", []patch{
-		{"gateway/steer/entry.go", " && e.expected == 0", ""},
+	{"a silent peer's earlier answer", "TestANewcomerDoesNotOutliveASilentPeer", []patch{
+		{"gateway/steer/entry.go", ", e.precedent)", ")"},
 	}},
 	{"checks while it runs", "TestAMachineThatGoesWrongIsFoundAndItsStreamsFail", []patch{
 		{"stage/holder/probes.go", "h.coder.Send(o.link, &wire.CheckDue{Specimen: p.latest})", ""},
@@ -128,11 +128,11 @@ var checksMutants = []policyMutant{
 	{"a tie waits for a lost machine", "TestATieWaitsForAMachineThatIsAway", []patch{
 		{"gateway/steer/view.go", "s.checks.noteDelisted(l, now)", ""},
 	}},
-	{"a majority waits for no dead voter", "TestDeadVotersShieldNoWrongMachine", []patch{
-		{"gateway/steer/disputes.go", "votes > 1 && lead > 0", "false"},
+	{"a new gateway waits for absent voters", "TestMachinesWithOneFaultDoNotWinWhileSoundOnesAreAway", []patch{
+		{"gateway/steer/disputes.go", "e.takenUpAt > 0 &&", "false &&"},
 	}},
 	{"no work during an adjournment", "TestADisputedMachineGetsNoWorkWhileVotersAreAway", []patch{
-		{"gateway/steer/disputes.go", "s.adjourn(e, poll, now)", ""},
+		{"gateway/steer/disputes.go", "s.adjourn(e, poll, unheard, now)", ""},
 	}},
 	{"an adjournment ends doubtful streams", "TestAStreamOfAnOutvotedMachineFailsWhileVotersAreAway", []patch{
 		{"gateway/steer/adjournments.go", "s.Doubt(&t.peer, now)", ""},

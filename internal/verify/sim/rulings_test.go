@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/gateway/steer"
 	"fernhollow.example/baton/internal/stage/warmup"
 )
 
@@ -117,6 +118,25 @@ func TestADrainOfEveryProcessMakesWayForOtherWeights(t *testing.T) {
 		d.expectOut()
 		holders := d.gateway().owner.Holders()
 		d.expect(len(holders) == 1 && holders[0].State == "serving", "the view is %+v", holders)
+	})
+}
+
+func TestADrainMakesWayForOtherWeightsWhileTheDirectoryIsDown(t *testing.T) {
+	eachDispute(t, func(d *dispute) {
+		restore := d.directory.outage()
+		for _, p := range slices.Concat(d.sound, d.wrong) {
+			p.drain()
+		}
+		d.runFor(10 * time.Second)
+		d.startAgain(d.wrong[:1])
+		d.runFor(10 * time.Second)
+		serves := func(h steer.HolderView) bool { return h.State == "serving" }
+		for range 2 {
+			d.expect(slices.ContainsFunc(d.gateway().owner.Holders(), serves), "the view is %+v", d.gateway().owner.Holders())
+			restore()
+			restore = func() {}
+			d.runFor(10 * time.Second)
+		}
 	})
 }
 
