@@ -128,7 +128,7 @@ func TestADrainMakesWayForOtherWeightsWhileTheDirectoryIsDown(t *testing.T) {
 			p.drain()
 		}
 		d.runFor(10 * time.Second)
-		d.startAgain(d.wrong[:1])
+		d.restart(d.wrong[0])
 		d.runFor(10 * time.Second)
 		serves := func(h steer.HolderView) bool { return h.State == "serving" }
 		for range 2 {
