@@ -17,4 +17,4 @@
 
 **Options,** rejected by reasoning. Convicting at once lets a wrong pair shut out a sound machine during a pause. Lifting the suspension at the next pass clears a fault that shows only on some inputs. Suspending the majority too makes one wrong machine an outage.
 
-**What is left.** Two machines with one fault outvote a sound one while the rest are away. The gateway sees the same as when the pair is right, so only that outage could prevent it.
+**Later.** Two machines with one fault could still outvote a sound one, so [the whole stage now waits](wrong-pair-outvotes-one.md).

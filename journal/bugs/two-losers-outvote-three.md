@@ -30,4 +30,4 @@ Both votes are now one `vote.Poll`. The findings lapse when all of a stage's pro
 
 **Wrong guesses.** A gateway first kept the findings only if it had seen a winner killed. A new gateway has seen nothing, so it forgot them when the losers restarted. It must have seen a drain to forget.
 
-**What is left.** Only the latest failed exam is kept. A machine that failed an earlier one, with another fault, is admitted after a restart, until a check finds it again. Two against one convicts though a fourth machine is unheard, so a fault that half the machines share can win there, as it can win a tie.
+**Later.** [Every dispute is kept](later-dispute-clears-loser.md), and [a vote waits for all who could turn it](wrong-pair-outvotes-one.md).
