@@ -4,7 +4,7 @@ Model testers numbered the bugs that they found in the release, worst first. Eac
 
 | Bugs | Subject | State |
 | --- | --- | --- |
-| 8.1 | Rulings on machines | Its four scripts pass. The check found two more shapes, which are fixed but unchecked. Three others are open |
+| 8.1 | Rulings on machines | Its four scripts pass. The check found two more shapes, which are fixed but unchecked. So are three others, by keeping every dispute. Voters that have drained or long been gone still have no say |
 | 8.2 to 8.4 | Checks that stop, Llama's penalties, callers' slices | Fixed. 8.3 and 8.4 are checked |
 | 8.5, 8.6, 11.11 | Moves, calls and tunnels | Fixed and checked. One more shape was then fixed |
 | 8.7 | Usage files | Fixed and checked. A file that is emptied in place is fixed, but unchecked |
