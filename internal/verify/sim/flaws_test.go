@@ -207,6 +207,18 @@ func TestASilentOrSlowPeerDelaysNoVote(t *testing.T) {
 	}
 }
 
+// The slow peer could turn the vote into a tie, so nobody is convicted yet.
+func TestASlowPeerKeepsNoDisputedMachineAtWork(t *testing.T) {
+	s := newChecked(t, 3)
+	s.processes[2].engine.slowness = 2000
+	s.join(3)
+	s.runFor(100 * time.Millisecond)
+	s.flaws = append(s.flaws, flaw{share: 1, spares: func(seed uint32) bool { return seed == warmup.FirstInput }})
+	s.runFor(2500*time.Millisecond + wire.LongCall)
+	serves := func(h steer.HolderView) bool { return h.Name == "m/r0/s0" && h.State == "serving" }
+	s.expect(!slices.ContainsFunc(s.gateway().owner.Holders(), serves), "the wrong machine still serves")
+}
+
 // The engine is so slow that no check is due for 30 s.
 func TestADivergenceStartsACheckAtOnce(t *testing.T) {
 	s := newChecked(t, 3, func(s *setup) { s.cost = 20 * time.Millisecond })

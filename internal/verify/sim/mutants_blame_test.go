@@ -119,7 +119,7 @@ var checksMutants = []policyMutant{
 	{"fresh inputs", "TestAFlawThatTheFirstInputMissesIsOutvoted", []patch{
 		{"gateway/steer/exams.go", "seed: s.config.Random.Uint64()", "seed: 1"},
 	}},
-	{"a slow peer has no vote", "TestASilentOrSlowPeerDelaysNoVote", []patch{
+	{"a slow peer has no vote", "TestASlowPeerKeepsNoDisputedMachineAtWork", []patch{
 		{"gateway/steer/disputes.go", " && (t.answer != 0 || !e.late(now))", ""},
 	}},
 	{"a tie waits for a silent machine", "TestATieWaitsForAMachineThatIsAway", []patch{
