@@ -13,3 +13,5 @@
 **Cost.** A suspicion polls up to three quarters of the machines, within a budget. A loss of most machines is acted on after the next renewal, or after 3 s if the gateway's own machine or zone gives that. A resume waits up to 1.8 s for a stage that only its gateway misses.
 
 **Not built.** A sign from another zone is a cheaper proof, but says nothing if zones are unnamed or the split is elsewhere. Demanding the proof only at the verdict would let a finding from within the cut count once it heals.
+
+**Tried for `cut-off-zone-redoes-step`, and not kept.** A stage lost its work after one permit only if its own machine still answered, and otherwise after 1.8 s. That spares the step in a cut of 1 s, but only moves the limit. Both tests of `thin-cable-redoes-steps` still showed their bug. A machine's loss cost 2 s in place of 0.3 s, 18 other scripts failed, and in one of them a resume waited 6.8 s.
