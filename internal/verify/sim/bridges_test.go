@@ -121,3 +121,15 @@ func TestAStageOutlastsThePauseOfItsBridge(t *testing.T) {
 	f := s.finish()
 	s.expect(f.Failovers == 0 && c.longestWait < time.Second, "%d failovers, and a wait of %v", f.Failovers, c.longestWait)
 }
+
+// The witnesses go on hearing the stage, and none of them can carry its link.
+func TestAStageThatNoBridgeReachesLosesItsWorkWithinTwoSeconds(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, replicas(5), ownMachines, standbys)
+	c := s.request(20, 2000)
+	s.awaitTokens(c, 50)
+	s.after(8*time.Second, s.network.partition(&cut{total: true, blocks: linksBetween(s.gateway(), s.machineOf(s.at(c, 2)))}))
+	s.finish()
+	measured(t, "the stream waited %.0f ms", ms(c.longestWait))
+	s.expect(c.longestWait < 2*time.Second, "want under 2,000")
+}

@@ -20,7 +20,7 @@ var healthMutants = []policyMutant{
 		{"gateway/health/witnesses.go", "d.wantsCandidates = true", ""},
 		{"gateway/health/health.go", "d.callRoll(now)", ""}, // which finds some too
 	}},
-	{"a limit for a holder that only witnesses reach", "TestMachineThatOnlyGatewaysCannotReachLosesItsWorkWithinTwoSeconds", []patch{
+	{"a limit for a holder that only witnesses reach", "TestAStageThatNoBridgeReachesLosesItsWorkWithinTwoSeconds", []patch{
 		{"gateway/health/silence.go", " || min(d.cutFor(h, now), leased) >= max(d.strain.stretch(cutTime), handshakeTrips*d.queueing)", ""},
 	}},
 	{"no witness on the gateway's machine", "TestFlappingCableOfASharedMachineCostsNoStageItsWork", []patch{
