@@ -2,6 +2,7 @@ package external
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -31,10 +32,13 @@ const (
 	resumesInARow = 8
 )
 
+var errHeldUp = errors.New("the call that has the turn may be hung")
+
 // line gives one call at a time its turn. Within a class, clients take turns.
 type line struct {
 	mu      sync.Mutex
 	taken   bool
+	held    bool              // see turnAwayAfter
 	queues  [classes][]*queue // the next client's first
 	resumes int               // turns since the last new request's
 }
@@ -50,6 +54,7 @@ type waiter struct {
 	arrived time.Time
 	bytes   int
 	turn    chan struct{}
+	err     error // set before turn is closed, if it was turned away
 }
 
 // enter returns nil once it is the call's turn, which must end with leave.
@@ -71,13 +76,13 @@ func (l *line) enter(ctx context.Context, kind class, asker *model.Asker, bytes 
 	}
 	select {
 	case <-w.turn:
-		return nil
+		return w.err
 	case <-ctx.Done():
 		err = ctx.Err()
 	case <-tooLong:
 		err = model.ErrBusy
 	}
-	if !l.withdraw(kind, asker.Client, w) {
+	if !l.withdraw(kind, asker.Client, w) && w.err == nil {
 		l.leave()
 	}
 	return err
@@ -87,6 +92,9 @@ func (l *line) enter(ctx context.Context, kind class, asker *model.Asker, bytes 
 func (l *line) join(kind class, asker *model.Asker, bytes int) (*waiter, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.held {
+		return nil, errHeldUp
+	}
 	if !l.taken {
 		l.taken = true
 		return nil, nil
@@ -116,7 +124,7 @@ func (l *line) queueOf(kind class, client string) *queue {
 	return nil
 }
 
-// withdraw reports false if the waiter has just been given its turn.
+// withdraw reports false if the waiter has just been given its turn, or turned away.
 func (l *line) withdraw(kind class, client string, w *waiter) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -127,6 +135,37 @@ func (l *line) withdraw(kind class, client string, w *waiter) bool {
 	q.waiters, q.bytes = slices.DeleteFunc(q.waiters, func(other *waiter) bool { return other == w }), q.bytes-w.bytes
 	l.queues[kind] = slices.DeleteFunc(l.queues[kind], func(q *queue) bool { return len(q.waiters) == 0 })
 	return true
+}
+
+// turnAwayAfter is for the call that has the turn. If that lasts longer than a wait, all others get errHeldUp until its end.
+func (l *line) turnAwayAfter(wait time.Duration) (end func()) {
+	ended := false
+	timer := time.AfterFunc(wait, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if ended {
+			return
+		}
+		for _, q := range slices.Concat(l.queues[:]...) {
+			for _, w := range q.waiters {
+				w.err = errHeldUp
+				close(w.turn)
+			}
+		}
+		l.held, l.queues = true, [classes][]*queue{}
+	})
+	return func() {
+		timer.Stop()
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		ended, l.held = true, false
+	}
+}
+
+func (l *line) heldUp() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.held
 }
 
 // leave gives the turn to the next call.

@@ -64,7 +64,7 @@ func wantedVersions(versions map[string]bool, shares map[string]float64, ranges 
 		conversation = mix(conversation) // those that are left are not spread evenly
 	}
 	if !slices.ContainsFunc(others, hasShare(shares)) {
-		others = sorted
+		return byLot(sorted, shares, conversation)
 	}
 	return endToEnd(others, shares, left, conversation)
 }
@@ -83,6 +83,20 @@ func withAllRanges(versions []string, shares map[string]float64, ranges map[stri
 		return ranges
 	}
 	return portion.DealAround(percents, stored)
+}
+
+// byLot is wantedVersions for a conversation that no version has claimed. Each version draws a lot that its share
+// weighs, so a conversation moves only from a share that falls or to one that rises.
+func byLot(versions []string, shares map[string]float64, conversation uint64) func(string) bool {
+	var winner string
+	highest := 0.0
+	for _, version := range versions {
+		even := (float64(mix(hashOf(version)^conversation)>>12) + 0.5) / (1 << 52)
+		if lot := shares[version] / -math.Log(even); lot > highest {
+			winner, highest = version, lot
+		}
+	}
+	return func(version string) bool { return highest > 0 && version == winner }
 }
 
 // endToEnd is wantedVersions for versions that divide a part of all conversations.
@@ -132,9 +146,11 @@ func home(gateways []*gateway, conversation uint64) (best *gateway, hasRoom bool
 const chanceLoad = 1.5
 
 // seedOf is the same at every proxy that has the same name for a gateway.
-func seedOf(t target, ip string) uint64 {
+func seedOf(t target, ip string) uint64 { return hashOf(t.url.Host + t.url.Path + " " + ip) }
+
+func hashOf(text string) uint64 {
 	hash := fnv.New64a()
-	hash.Write([]byte(t.url.Host + t.url.Path + " " + ip))
+	hash.Write([]byte(text))
 	return hash.Sum64()
 }
 

@@ -4,11 +4,13 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"fernhollow.example/baton/internal/base/portion"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 func TestAVersionAtNothingGetsNoRequestOfANewPool(t *testing.T) {
@@ -80,5 +82,41 @@ func TestALiveShareTakesOnlyItsOwnFromAConfiguredOne(t *testing.T) {
 	}
 	if size < 3800 || size > 4200 {
 		t.Errorf("a share of 20%% has %d of 20,000", size)
+	}
+}
+
+// From 30, 40 and 10 to 0, 40 and 20, the second version's part of all traffic grows.
+func TestKnownAGrowingVersionLosesSomeOfTheRemainder(t *testing.T) {
+	versions := map[string]bool{"a": true, "b": true, "c": true}
+	first := portion.Deal(map[string]float64{"a": 30, "b": 40, "c": 10}, nil)
+	second := portion.Deal(map[string]float64{"a": 0, "b": 40, "c": 20}, first)
+	var verdict error
+	for i := range uint64(2000) {
+		before := wantedVersions(versions, map[string]float64{"a": 0.3, "b": 0.4, "c": 0.1}, first, mix(i))
+		if before("b") && !wantedVersions(versions, map[string]float64{"a": 0, "b": 0.4, "c": 0.2}, second, mix(i))("b") {
+			verdict = fmt.Errorf("it has lost conversation %d", i)
+		}
+	}
+	known.Fails(t, "raised-share-takes-remainder", verdict)
+}
+
+func TestSharesUnderTheWholeMoveOnlyWhatAChangeNeeds(t *testing.T) {
+	versions := map[string]bool{"a": true, "b": true, "c": true}
+	first := portion.Deal(map[string]float64{"a": 30, "b": 20, "c": 10}, nil)
+	for _, percent := range []float64{0, 10, 50} {
+		second, size := portion.Deal(map[string]float64{"a": percent, "b": 20, "c": 10}, first), 0.0
+		for i := range uint64(20_000) {
+			before := wantedVersions(versions, map[string]float64{"a": 0.3, "b": 0.2, "c": 0.1}, first, mix(i))
+			after := wantedVersions(versions, map[string]float64{"a": percent / 100, "b": 0.2, "c": 0.1}, second, mix(i))
+			if before("b") && after("c") || before("c") && after("b") || percent < 30 && !before("a") && after("a") {
+				t.Fatalf("at %v%%, conversation %d has left a version whose share stayed", percent, i)
+			}
+			if after("b") {
+				size++
+			}
+		}
+		if due := 20_000 * 20 / (percent + 30); size < 0.96*due || size > 1.04*due {
+			t.Errorf("at %v%%, the second version has %v conversations, and is due %.0f", percent, size, due)
+		}
 	}
 }
