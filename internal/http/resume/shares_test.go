@@ -1,10 +1,10 @@
 package resume
 
 import (
+	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
