@@ -41,6 +41,6 @@ func PointCursorAt(g *Gateway, request, other Request) string {
 
 // HasHeardOfPrefill reports whether a stream is relayed, and has been told that part of its prompt is computed.
 func HasHeardOfPrefill(s *Stream) (heard bool) {
-	s.gateway.process.Node.Inspect(func(clock.Time) { heard = s.relayed != nil && s.relayed.Computed() > 0 })
+	s.gateway.process.Node.Inspect(func(clock.Time) { heard = s.relayed != nil && s.relayed.Computed().Count > 0 })
 	return heard
 }

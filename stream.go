@@ -157,7 +157,7 @@ func (s *Stream) Ended() bool {
 }
 
 // CachedTokens returns how much of the prompt was found stored. It is known from the first
-// token on, and stays the same after a resume.
+// token on, or from an end after some of the prompt was computed. It stays the same after a resume.
 func (s *Stream) CachedTokens() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -349,9 +349,13 @@ func (k *sink) End(err error, endOfText bool) {
 func (k *sink) noteComputed() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	var part owner.Part
 	if k.relayed != nil {
-		k.computed = k.relayed.Computed()
+		part = k.relayed.Computed()
 	} else if k.generation != nil {
-		k.computed = k.generation.Computed()
+		part = k.generation.Computed()
+	}
+	if k.computed = part.Count; part.Count > 0 && k.seen+len(k.tokens) == 0 {
+		k.cached = part.Found
 	}
 }

@@ -31,6 +31,8 @@ type cluster struct {
 	// maxGenerations and url are for the gateways that start next.
 	maxGenerations int
 	url            string
+	// pace is what a position takes. It keeps calls short, since stages size them by time.
+	pace time.Duration
 
 	mu     sync.Mutex
 	stages []*baton.Stage
@@ -112,6 +114,7 @@ func (m *trapped) Run(batch []model.Step) error {
 	if spring := m.takeTrap(batch[0]); spring != nil {
 		spring(m.process)
 	}
+	time.Sleep(m.cluster.pace * time.Duration(batch[0].Count))
 	return m.Engine.Run(batch)
 }
 

@@ -71,3 +71,13 @@ func TestABurstIsAcceptedOnlyAsFarAsItsLogprobsFit(t *testing.T) {
 	}
 	wantSame(t, accepts(longPrompt()), true)
 }
+
+func TestARequestThatEndsGivesBackItsRoomForLogprobs(t *testing.T) {
+	t.Parallel()
+	f := newCluster(t).start(1).front()
+	f.post(ask(`"prompt":"Hi","logprobs":20,"max_tokens":50`)).body()
+	await(t, "the room to be given back", func() bool {
+		used, _ := f.logprobs.common.Usage()
+		return used == 0
+	})
+}

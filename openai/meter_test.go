@@ -127,8 +127,9 @@ func TestReplaysPastTheLimitAreBilledAsNewRequests(t *testing.T) {
 
 func TestLeavingBeforeTheFirstTokenPaysForWhatWasComputed(t *testing.T) {
 	t.Parallel()
-	ends, c := make(chan metered, 1), newCluster(t).start(1)
-	f := c.front(withMeter(ends))
+	ends, c := make(chan metered, 1), newCluster(t)
+	c.pace = 50 * time.Microsecond
+	f := c.start(1).front(withMeter(ends))
 	ofLength := func(tokens int) string { return askf(`"prompt":%v,"stream":true`, strings.Repeat("a", tokens)) }
 	const stored = 4096
 	f.post(ofLength(stored + 1)).body()
@@ -140,7 +141,7 @@ func TestLeavingBeforeTheFirstTokenPaysForWhatWasComputed(t *testing.T) {
 	_ = left.Body.Close()
 	got := <-ends
 	release()
-	if got.ComputedTokens < stored || got.ComputedTokens > 2*stored {
+	if got.ComputedTokens < stored || got.ComputedTokens > 2*stored || got.CachedTokens != stored {
 		t.Errorf("about %d new positions were computed, and the meter has %+v", 2*stored, got)
 	}
 }

@@ -9,10 +9,17 @@ import (
 	"time"
 )
 
-func TestAGatewayRenewsTheCursorOfAStreamThatWaits(t *testing.T) {
+func TestTheCursorOfAStreamThatWaitsIsRenewed(t *testing.T) {
 	d := newDirect(t, 2*time.Second)
+	_, proxy := start(t, d.url)
+	t.Run("at a gateway", func(t *testing.T) { expectRenewal(t, d.url) })
+	t.Run("through a proxy", func(t *testing.T) { expectRenewal(t, proxy) })
+}
+
+func expectRenewal(t *testing.T, url string) {
+	t.Helper()
 	const body = `{"model":"fake","prompt":"Hi","max_tokens":5,"ignore_eos":true,"stream":true,"resumable":true}`
-	reply := begin(t, http.MethodPost, d.url+completionsPath, body, "Baton-Cursor", "keep")
+	reply := begin(t, http.MethodPost, url+completionsPath, body, "Baton-Cursor", "keep")
 	defer reply.Body.Close()
 	for lines := bufio.NewScanner(reply.Body); lines.Scan(); {
 		if cursor, ok := strings.CutPrefix(lines.Text(), ": cursor "); ok && cursor != reply.Header.Get("Baton-Cursor") {

@@ -55,6 +55,9 @@ func sendStream(w http.ResponseWriter, r *http.Request, c *completion, events *r
 	if c.resumable {
 		gap = keepalive.ResumableGap
 	}
+	if c.resumable && r.Header.Get(resume.StartHeader) != "" {
+		events.OnRenewal = e.addRenewal
+	}
 	defer e.keepAlive(gap)()
 	if err := e.addAll(events); err != nil {
 		if c.resumable && errors.Is(err, resume.ErrSuperseded) { // as from a gateway, so a client that still reads will resume
@@ -111,6 +114,10 @@ func (e *eventWriter) appendEvent(event resume.Event) {
 		e.buffer = append(e.buffer, event.Data...)
 	}
 	e.buffer = append(e.buffer, "\n\n"...)
+}
+
+func (e *eventWriter) addRenewal(cursor []byte) {
+	e.buffer = append(append(append(e.buffer, keepalive.CursorPrefix...), cursor...), '\n')
 }
 
 func (e *eventWriter) flush() {

@@ -5,7 +5,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -49,14 +51,31 @@ type progress struct {
 	revision    int64
 }
 
-const progressFormat = "%016x %016x"
+const (
+	progressFormat = "%016x %016x\n"
+	// maxIncarnations is how many a client remembers.
+	maxIncarnations = 64
+)
 
-// Note says how far this client has seen the directory get, for a juror to keep on its disk. It is "" or of one length.
-func (d *Directory) Note() string {
-	if seen := d.progress.Load(); seen != nil {
-		return fmt.Sprintf(progressFormat, seen.incarnation, seen.revision)
+// noteProgress puts an incarnation last in the client's past.
+func (d *Directory) noteProgress(reached progress) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.past = append(slices.DeleteFunc(d.past, func(p progress) bool { return p.incarnation == reached.incarnation }), reached)
+	d.past = d.past[max(len(d.past)-maxIncarnations, 0):]
+}
+
+// Note says how far this client has seen the directory get, for a juror to keep on its disk. It never gets shorter.
+func (d *Directory) Note() (note string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i, p := range d.past {
+		if i < len(d.past)-1 { // It has ended, so every copy of it is old.
+			p.revision = math.MaxInt64
+		}
+		note += fmt.Sprintf(progressFormat, p.incarnation, p.revision)
 	}
-	return ""
+	return note
 }
 
 // folder is what a juror's disk tells of other jurors.
@@ -68,9 +87,9 @@ type folder struct {
 // Recall has this client answer doubts for the jurors that have exited too, and go by their notes. A juror calls it even if it has none.
 func (d *Directory) Recall(exited []uint64, notes []string) {
 	f := &folder{exited: slices.Clone(exited), seen: map[uint64]int64{}}
-	for _, note := range notes {
+	for line := range strings.Lines(strings.Join(notes, "\n")) {
 		var p progress
-		if _, err := fmt.Sscanf(note, progressFormat, &p.incarnation, &p.revision); err == nil {
+		if _, err := fmt.Sscanf(line, progressFormat, &p.incarnation, &p.revision); err == nil {
 			f.seen[p.incarnation] = max(f.seen[p.incarnation], p.revision)
 		}
 	}

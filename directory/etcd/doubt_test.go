@@ -2,6 +2,10 @@ package etcd_test
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -167,6 +171,36 @@ func TestAGatewaysFolderShowsThatASnapshotIsOld(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAGatewaysFolderShowsThatASnapshotIsOfAnIncarnationThatHasEnded(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	path, folder := b.proxy(b.members[0].ClientAddress), t.TempDir()
+	near := b.juror(etcd.Config{}, "near", folder)
+	b.awaitJuries(1)
+	var restore func()
+	b.restart(func() { restore = b.snapshotDisk(b.members[0]) })
+	before := near.Incarnation()
+	b.restart(func() { b.wipe(b.members...) })
+	holder := b.juror(etcd.Config{Endpoints: []string{path.address}}, "a", "")
+	b.awaitName(holder, "a")
+	conformance.Eventually(t, "the gateway has noted the new incarnation", func() bool {
+		files, _ := filepath.Glob(folder + "/*/*.lock")
+		note, _ := os.ReadFile(files[0])
+		return near.Incarnation() != before && strings.Contains(string(note), fmt.Sprintf("%016x", near.Incarnation()))
+	})
+
+	path.cut()
+	b.restart(func() { near.kill(); restore() })
+	b.juror(etcd.Config{}, "near", folder)
+	conformance.Eventually(t, "the snapshot is exposed", func() bool {
+		rival := b.node(etcd.Config{}, "a", nil)
+		if rival.Name() == "a" {
+			t.Fatal("the name has two holders")
+		}
+		return rival.Incarnation() != before
+	})
 }
 
 func TestAWatchShowsNoHolderOfAnOldCopy(t *testing.T) {

@@ -97,7 +97,7 @@ func (d *Directory) tryEnter(ctx context.Context, lease time.Duration) (_ *era, 
 func (d *Directory) noteReached(present *era, revision int64, inDoubt bool) {
 	present.reached.Store(revision)
 	if !inDoubt {
-		d.progress.Store(&progress{present.Incarnation, revision})
+		d.noteProgress(progress{present.Incarnation, revision})
 	}
 }
 

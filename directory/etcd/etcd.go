@@ -65,8 +65,7 @@ type Directory struct {
 	log      *slog.Logger
 	flushLog func()
 	pool     *pool
-	era      atomic.Pointer[era] // nil until the first claim or pulse
-	progress atomic.Pointer[progress]
+	era      atomic.Pointer[era]    // nil until the first claim or pulse
 	folder   atomic.Pointer[folder] // nil until Recall
 	closed   context.Context
 	close    context.CancelFunc
@@ -77,6 +76,7 @@ type Directory struct {
 	mu      sync.Mutex
 	waiting map[string]*sighting // by name: the holders that have stood in Claim's way
 	jurors  jurorLeases
+	past    []progress // of each incarnation that it has seen, the present one last
 }
 
 // Open checks the configuration. It connects only when first used, so the members may be down.

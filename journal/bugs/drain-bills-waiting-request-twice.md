@@ -8,8 +8,10 @@
 
 **Fix.** With each keep-alive, a gateway signs the latest cursor again, for a client that sends `Baton-Cursor`. The proxy and the Go client keep it.
 
-**Test.** `TestAGatewayRenewsTheCursorOfAStreamThatWaits` and `TestAResumeBringsTheRenewedCursor`. Both failed without the fix.
+**Test.** `TestTheCursorOfAStreamThatWaitsIsRenewed` and `TestAResumeBringsTheRenewedCursor`. Both failed without the fix.
 
-**Cost.** One cursor a second for each such stream while it is idle. The proxy does not pass these on to its own clients.
+**Cost.** One cursor a second for each such stream while it is idle.
+
+**A second shape.** At first the proxy kept the renewals to itself. Another model tester killed it 126 s into a prefill, and its client's resume was billed anew. It now passes them to a client that asks.
 
 **What was rejected.** A cursor sent only at a drain's cut would not help after a death. An `id:` line with no data breaks the Python SDK, so this is a comment.

@@ -10,4 +10,4 @@
 
 **Test.** `TestLinesOutliveACollectorThatReadsAndLaterRemoves`.
 
-**Cost.** A live file that is removed is stored twice, and passes through memory. Someone who sums each collection by itself now counts its lines twice. A file that cannot be read back needed [another fix](emptied-usage-file-loses-lines.md).
+**Cost.** A live file that is removed is stored twice, and passes through memory. Someone who sums each collection by itself now counts its lines twice. A move of the whole folder is [not safe yet](folder-move-loses-finished-file.md). A file that cannot be read back needed [another fix](emptied-usage-file-loses-lines.md).

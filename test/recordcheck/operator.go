@@ -55,9 +55,9 @@ func merge(lines []bill) (bills []bill) {
 	return bills
 }
 
-// mergeOne returns the bill of one id. Its Computed is the most that a line with no output pays for.
+// mergeOne returns the bill of one id. Its Computed is how many of the reply's cached positions a line with no output computed.
 func mergeOne(lines []bill) bill {
-	b, computed := lines[0], 0
+	b, computed, failed := lines[0], map[int]bool{}, false
 	for _, l := range lines {
 		if l.Output > b.Output || l.Output == b.Output && l.Outcome == "completed" {
 			b = l
@@ -71,14 +71,29 @@ func mergeOne(lines []bill) bill {
 			if b.Cached = min(b.Cached, l.Cached); slices.Index(tierNames, l.Tier) > slices.Index(tierNames, b.Tier) {
 				b.Tier = l.Tier
 			}
-		} else if l.Outcome != "failed" {
-			computed = max(computed, l.Computed)
+		}
+		if l.Outcome == "failed" {
+			failed = true
+			continue
+		}
+		for position := range l.Computed {
+			computed[l.Cached+position] = true
 		}
 	}
-	if !b.answered() {
-		b.Prompt = computed
+	b.Computed = 0
+	switch {
+	case b.answered():
+		for position := range computed {
+			if position < b.Cached {
+				b.Computed++
+			}
+		}
+		b.Cached -= b.Computed
+	case failed:
+		b.Prompt, b.Cached = 0, 0
+	default:
+		b.Prompt, b.Cached = len(computed), 0
 	}
-	b.Computed, b.Cached = computed, min(b.Cached, b.Prompt-computed)
 	return b
 }
 
@@ -116,7 +131,7 @@ func (v *verdict) usage() {
 			}
 		case done && b.Output > q.Usage.Completion:
 			breach("A3 a completed request is billed for more tokens than it had")
-		case done && b.Cached != min(q.Usage.Details.Cached, b.Prompt-b.Computed):
+		case done && b.Cached != q.Usage.Details.Cached-b.Computed:
 			breach("A3 the bill's cached tokens are not the reply's")
 		case b.ID != "" && (b.answered() && b.Prompt != len(q.Prompt) || b.Key != fmt.Sprint("k", q.Key) || b.Tier != tierNames[q.Tier]):
 			breach("A3 the bill has another prompt, key or tier")

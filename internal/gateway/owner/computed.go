@@ -2,11 +2,22 @@ package owner
 
 import "slices"
 
-// Computed returns how many positions of the prompt have passed every stage, apart from those that were found stored.
-func (g *Generation) Computed() int {
+// Part is some positions of a prompt, which follow those that were found stored.
+type Part struct{ Found, Count int }
+
+// OrLonger returns the longer of two parts.
+func (p Part) OrLonger(other Part) Part {
+	if other.Count > p.Count {
+		return other
+	}
+	return p
+}
+
+// Computed returns the part of the prompt that has passed every stage.
+func (g *Generation) Computed() Part {
 	if !g.Routed() {
 		return g.computed
 	}
 	found := slices.MinFunc(g.slots, func(a, b slot) int { return a.found - b.found }).found
-	return max(g.computed, min(g.in.Cursor, g.prompt)-found)
+	return g.computed.OrLonger(Part{found, min(g.in.Cursor, g.prompt) - found})
 }

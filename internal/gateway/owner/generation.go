@@ -163,7 +163,7 @@ type Generation struct {
 	preemptedAs uint64
 	left        leftState
 	born, rival time.Duration // see wire.Bind, and wire.Preempt.For
-	computed    int           // by its earlier routes; see Computed
+	computed    Part          // by its earlier routes; see Computed
 	noteBytes   int           // see Request
 	tier        wire.Tier
 

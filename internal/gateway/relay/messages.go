@@ -97,7 +97,7 @@ type token struct {
 // progressed tells of progress that brought no token.
 type progressed struct {
 	ago      time.Duration
-	computed int
+	computed owner.Part
 }
 
 type moved owner.Move
@@ -127,7 +127,8 @@ func (*ended) kind() uint8     { return kindEnded }
 func (*progressed) kind() uint8 { return kindProgressed }
 func (m *progressed) fields(c *codec.Codec) {
 	c.Span(&m.ago)
-	c.Count(&m.computed)
+	c.Count(&m.computed.Found)
+	c.Count(&m.computed.Count)
 }
 
 func (m *find) fields(c *codec.Codec)    { wire.KeyFields(c, (*wire.Key)(&m.tag)) }

@@ -29,7 +29,7 @@ func (r *Relay) tellProgress(now clock.Time) {
 }
 
 // Computed is [owner.Generation.Computed], as of the last report of progress.
-func (s *Stream) Computed() int { return s.computed }
+func (s *Stream) Computed() owner.Part { return s.computed }
 
 func (s *Stream) noteProgress(at clock.Time) { s.progressAt, s.tried = max(s.progressAt, at), nil }
 

@@ -31,7 +31,7 @@ type Stream struct {
 
 	hasCursor  bool // so its client may have resumed it elsewhere
 	progressAt clock.Time
-	computed   int
+	computed   owner.Part
 	adrift     time.Duration // see adriftTime
 
 	back     *back
@@ -106,7 +106,7 @@ func (s *Stream) hear(m message, now clock.Time) error {
 		s.client.Token(m.token, []byte(m.note), now)
 	case *progressed:
 		s.noteProgress(now - m.ago)
-		s.computed = max(s.computed, m.computed)
+		s.computed = s.computed.OrLonger(m.computed)
 	case *reused:
 		s.client.Reused(m.positions, m.found)
 	case *moved:

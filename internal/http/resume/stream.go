@@ -52,6 +52,8 @@ type Generation struct {
 type Stream struct {
 	// BeforeWait, if set, is called whenever Next is about to wait.
 	BeforeWait func()
+	// OnRenewal, if set, gets each cursor that a gateway signs anew, after the tokens that it covers.
+	OnRenewal func(cursor []byte)
 	// Shortcut, if set, is used on shared connections.
 	Shortcut Shortcut
 
@@ -159,6 +161,9 @@ func (s *Stream) read() Event {
 		s.resume(err)
 	case event.renews:
 		s.cursor = append(s.cursor[:0], event.Cursor...)
+		if s.OnRenewal != nil {
+			s.OnRenewal(s.cursor)
+		}
 	case string(event.Data) == "[DONE]":
 		_, _ = io.CopyN(io.Discard, s.conn, 512) // the body's end, which frees the socket for the next request
 		s.due = s.held

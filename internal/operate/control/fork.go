@@ -28,8 +28,7 @@ func latest(first, second map[string]int64) map[string]int64 {
 	for setting, serial := range first {
 		both[setting] = max(both[setting], serial)
 	}
-	newestFirst := slices.SortedFunc(maps.Keys(both), func(a, b string) int { return cmp.Or(cmp.Compare(both[b], both[a]), cmp.Compare(a, b)) })
-	for _, setting := range newestFirst[min(len(both), maxDecided):] {
+	for _, setting := range newestFirst(both, both)[min(len(both), maxDecided):] {
 		delete(both, setting)
 	}
 	return both
@@ -79,14 +78,38 @@ func (c Controls) over(older Controls) Controls {
 	ofOlder, ofNewer := maps.Clone(older.Shares), maps.Clone(c.Shares)
 	maps.DeleteFunc(ofOlder, func(version string, _ float64) bool { return !olderWins(version, has(c.Shares, version)) })
 	maps.DeleteFunc(ofNewer, func(version string, _ float64) bool { return olderWins(version, true) })
-	joined.Shares, joined.Ranges = older.Shares, older.Ranges // and the newer shares are a change to those
-	models := union(older.Models, c.Models)
-	joined.SetShares(fit(union(ofOlder, ofNewer), ofNewer, models), models)
+	joined.takeShares(union(ofOlder, ofNewer), older, c)
 	if slices.Equal(joined.Cordons, c.Cordons) && maps.Equal(joined.Shares, c.Shares) && maps.Equal(joined.Decided, c.Decided) {
 		return c // or gateways that made the same join would go on joining each other's
 	}
 	joined.succeed(older.serials()...)
 	return joined
+}
+
+// takeShares leaves one side's shares as they were confirmed, which can be over 100% with versions that are down.
+// In a mix of both sides', the earlier words give way.
+func (c *Controls) takeShares(shares map[string]float64, older, newer Controls) {
+	for _, side := range []Controls{newer, older} {
+		c.Shares, c.Ranges, c.Models = side.Shares, side.Ranges, side.Models
+		if maps.Equal(shares, side.Shares) {
+			return
+		}
+	}
+	fitted, models := map[string]float64{}, union(older.Models, newer.Models)
+	decided := maps.Clone(c.Decided)
+	for version, share := range newer.Shares {
+		if share == shares[version] {
+			decided[version]++ // for a tie, as between words with no date
+		}
+	}
+	for _, version := range newestFirst(shares, decided) {
+		fitted = fit(union(fitted, map[string]float64{version: shares[version]}), fitted, models)
+	}
+	c.SetShares(fitted, models) // as a change to the older side's ranges
+}
+
+func newestFirst[V any](settings map[string]V, decided map[string]int64) []string {
+	return slices.SortedFunc(maps.Keys(settings), func(a, b string) int { return cmp.Or(cmp.Compare(decided[b], decided[a]), cmp.Compare(a, b)) })
 }
 
 func union[V any](first, second map[string]V) map[string]V {

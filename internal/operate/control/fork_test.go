@@ -3,6 +3,7 @@ package control
 import (
 	"log/slog"
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -71,6 +72,23 @@ func TestAStaleGatewayAtNewAddressesUndoesNothing(t *testing.T) {
 			follower.RecallMoved(moved)
 			if got := follower.offerStored(c.found).Cordons; !slices.Equal(got, c.want) {
 				t.Errorf("%+v became %v, want %v", c.found, got, c.want)
+			}
+		}
+	})
+}
+
+// Version v is gone, so w could be given all that v still has.
+func TestAJoinKeepsTheShareThatWasGivenLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backup := changed(t, Controls{}, nil, map[string]float64{"v": 100})
+		lost := changed(t, backup, nil, map[string]float64{"w": 100})
+		for _, found := range []Controls{{}, backup} {
+			got := changed(t, found, map[string]bool{"a": true}, nil).over(lost)
+			if !maps.Equal(got.Shares, lost.Shares) || !reflect.DeepEqual(got.Ranges, lost.Ranges) || len(got.Cordons) != 1 {
+				t.Errorf("after a cordon: %+v", got)
+			}
+			if got := changed(t, found, nil, map[string]float64{"x": 5}).over(lost); got.Shares["x"] != 5 || got.Shares["w"] != 95 {
+				t.Errorf("after a share: %+v", got)
 			}
 		}
 	})

@@ -48,6 +48,8 @@ type folder struct {
 	synced int
 	// placed is the size that the file had when it was last seen under its name.
 	placed int
+	// finished has the lines of the file before this one. A collector of the whole folder may remove that too, unread.
+	finished []byte
 	// rescued has the lines that a collector may have missed, until they are in a file again.
 	rescued []byte
 }
@@ -91,8 +93,10 @@ func (f *folder) checkFile() {
 	missed := f.lines
 	if isWhole && ours.Sys().(*syscall.Stat_t).Nlink > 0 && f.file.Sync() == nil {
 		missed = missed[f.placed:]
+	} else if isWhole {
+		f.rescued = append(f.rescued, f.finished...)
 	}
-	f.rescued = append(f.rescued, missed...)
+	f.rescued, f.finished = append(f.rescued, missed...), nil
 	f.closeFile()
 }
 
@@ -119,6 +123,7 @@ func (f *folder) endFile() error {
 		return err
 	}
 	defer f.closeFile()
+	f.finished = f.lines
 	if f.publish(f.newName(), f.lines) == nil {
 		_ = os.Remove(f.file.Name()) // lines that are there twice change no sum
 		return nil

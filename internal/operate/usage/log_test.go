@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/openai"
 )
 
@@ -125,6 +126,43 @@ func collectLate(t *testing.T, discard func(*os.File) error) {
 			}
 		})
 	}
+}
+
+// moveFolder does what mv does between disks: it copies all files, and later removes whatever the folder has then.
+func moveFolder(t *testing.T, meanwhile func(*Log)) (l *Log, requests uint64) {
+	t.Helper()
+	dir, copied := t.TempDir(), t.TempDir()
+	l = start(newFolder(dir), quiet)
+	begin(l, 1, "a")(openai.Completed)
+	synctest.Wait()
+	must(t, os.CopyFS(copied, os.DirFS(dir)))
+	begin(l, 2, "a")(openai.Completed)
+	synctest.Wait()
+	meanwhile(l)
+	synctest.Wait()
+	must(t, os.RemoveAll(dir))
+	time.Sleep(2 * checkpointInterval)
+	must(t, os.MkdirAll(dir, folderMode))
+	return l, sumOf(t, dir, copied).Rows[0].Requests
+}
+
+func TestLinesOutliveAMoveOfTheFolderAcrossTheEndOfAFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, requests := moveFolder(t, func(l *Log) { time.Sleep(time.Hour); begin(l, 1, "a")(openai.Completed) })
+		if l.Close(); requests != 2 {
+			t.Errorf("%d of 2 requests are billed", requests)
+		}
+	})
+}
+
+func TestKnownAMoveOfTheFolderAcrossAnExitLosesLines(t *testing.T) {
+	var verdict error
+	synctest.Test(t, func(t *testing.T) {
+		if _, requests := moveFolder(t, (*Log).Close); requests != 2 {
+			verdict = fmt.Errorf("%d of 2 requests are billed", requests)
+		}
+	})
+	known.Fails(t, "folder-move-loses-finished-file", verdict)
 }
 
 func TestAnExitWaitsForAFullDiskAndTellsOfWhatItLoses(t *testing.T) {

@@ -71,18 +71,35 @@ type request struct {
 	day                    int32
 	prompt, cached, output uint32
 	// naming ranks the line that gave the key: the furthest that knew it, and 0 if none did.
-	naming uint32
-	// computed is the most of the prompt that any line with no token has computed.
-	computed uint32
+	naming   uint32
 	progress progress
 	failed   bool // at any gateway
+	// computed has the parts of the prompt that lines with no token have computed.
+	computed []part
+}
+
+// part is a range of a prompt's positions.
+type part struct{ from, to uint32 }
+
+// computedBelow counts the positions before an end that any of the lines has computed.
+func (r request) computedBelow(end uint32) (count uint32) {
+	var reached uint32
+	for _, p := range slices.SortedFunc(slices.Values(r.computed), func(a, b part) int { return cmp.Compare(a.from, b.from) }) {
+		if from, to := max(p.from, reached), min(p.to, end); from < to {
+			count, reached = count+to-from, to
+		}
+	}
+	return count
 }
 
 func requestOf(l *line) request {
 	who := unique.Make(payer{l.Key, l.Tier})
 	r := request{
 		payer: who, day: int32(l.Accepted.Unix() / secondsPerDay), progress: ended,
-		prompt: l.PromptTokens, cached: l.CachedTokens, output: l.OutputTokens, computed: l.ComputedTokens,
+		prompt: l.PromptTokens, cached: l.CachedTokens, output: l.OutputTokens,
+	}
+	if l.ComputedTokens > 0 {
+		r.computed = []part{{l.CachedTokens, l.CachedTokens + l.ComputedTokens}}
 	}
 	switch l.Outcome {
 	case dropped:
@@ -92,7 +109,7 @@ func requestOf(l *line) request {
 	case openai.Completed:
 		r.progress = completed
 	case openai.Failed:
-		r.failed, r.computed = true, 0
+		r.failed, r.computed = true, nil
 	default:
 	}
 	if !l.KeyUnknown {
@@ -110,9 +127,9 @@ func (r request) billed() request {
 	case !r.answered() && r.failed:
 		r.prompt, r.cached = 0, 0
 	case !r.answered():
-		r.prompt, r.cached = r.computed, 0
-	case r.computed > 0:
-		r.cached = min(r.cached, r.prompt-min(r.computed, r.prompt))
+		r.prompt, r.cached = r.computedBelow(r.prompt), 0
+	case r.computed != nil:
+		r.cached -= r.computedBelow(r.cached)
 	}
 	return r
 }
@@ -134,7 +151,7 @@ func merge(further, other request) request {
 	if other.naming > further.naming {
 		further.payer, further.naming = unique.Make(payer{other.payer.Value().key, further.payer.Value().tier}), other.naming
 	}
-	further.computed, further.failed = max(further.computed, other.computed), further.failed || other.failed
+	further.computed, further.failed = append(further.computed, other.computed...), further.failed || other.failed
 	if other.output == 0 {
 		return further
 	}

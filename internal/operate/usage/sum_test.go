@@ -172,17 +172,25 @@ func TestAPromptThatWasComputedIsPaidForOnce(t *testing.T) {
 	failed.Outcome = openai.Failed
 	crashed, cut := left, left
 	crashed.Outcome, cut.Outcome, cut.ComputedTokens = running, openai.Cut, 0
+	piece := func(from, count uint32) line {
+		l := left
+		l.CachedTokens, l.ComputedTokens = from, count
+		return l
+	}
 	for _, c := range []struct {
 		lines []line
 		want  [2]uint64
 	}{
 		{[]line{left}, [2]uint64{80, 0}},
 		{[]line{failed}, [2]uint64{0, 0}},
-		{[]line{left, resumed}, [2]uint64{100, 20}},
+		{[]line{left, resumed}, [2]uint64{100, 10}},
+		{[]line{piece(0, 35), piece(30, 30), piece(30, 30), piece(60, 35), resumed}, [2]uint64{100, 0}},
+		{[]line{piece(0, 5), piece(80, 15), resumed}, [2]uint64{100, 75}},
+		{[]line{piece(10, 35), piece(40, 30)}, [2]uint64{60, 0}},
 		{[]line{crashed, cut}, [2]uint64{80, 0}},
 		{[]line{crashed, cut, failed}, [2]uint64{0, 0}},
-		{[]line{crashed, cut, resumed}, [2]uint64{100, 20}},
-		{[]line{crashed, failed, resumed}, [2]uint64{100, 20}},
+		{[]line{crashed, cut, resumed}, [2]uint64{100, 10}},
+		{[]line{crashed, failed, resumed}, [2]uint64{100, 10}},
 	} {
 		for first := range c.lines {
 			var text []byte

@@ -1,0 +1,17 @@
+# Moving a usage folder to another disk lost requests (partly open)
+
+**Found by** a model tester, who was checking [the fix for collectors](live-gzip-loses-usage.md).
+
+**How it showed.** `mv usage /other/disk` took 8 s, and the gateway stopped meanwhile. Of 698 completed requests, 409 were billed, and nothing said so.
+
+**Cause.** Between disks, `mv` copies a folder, and then removes whatever is in it, also files that it never read. A gateway takes a finished file for safe, since it has a name that no collector has seen.
+
+**Fix.** A gateway keeps the lines of its last finished file. If its live file is removed, it saves those again too.
+
+**Test.** `TestLinesOutliveAMoveOfTheFolderAcrossTheEndOfAFile` billed 1 of 2 without it.
+
+**Cost.** Up to 16 MiB more memory, and one more file that is stored twice after such a collection.
+
+**Not chosen.** Saving a finished file again whenever it is removed would repeat every file of a collector that takes only finished ones.
+
+**Still open.** The tester's own script still fails, and `TestKnownAMoveOfTheFolderAcrossAnExitLosesLines` shows why. A gateway that has exited can save nothing again, and any file that it writes or extends after the copy is removed with the folder. Only a second copy outside the folder would last, and `baton usage` would not know where to find it.
