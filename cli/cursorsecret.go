@@ -8,11 +8,16 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"fernhollow.example/baton/internal/sys/wholefile"
 )
 
-const cursorPurpose = "cursors"
+const (
+	cursorPurpose = "cursors"
+	// secretPatience is long, since a gateway that takes a slow disk for a hung one signs no cursor until it restarts.
+	secretPatience = 10 * time.Second
+)
 
 // cursorSecrets returns what the gateway signs cursors with, and what else it accepts. A cluster with no
 // key is all on one machine, so its gateways keep a secret in the history folder, which they share by default.
@@ -28,12 +33,28 @@ func (c *gatewayCommand) cursorSecrets(historyDir string, logger *slog.Logger) (
 	case c.APIKeys == "":
 		return []byte("every client is on this machine, and trusted"), nil, nil
 	}
-	secret, err = sharedSecret(filepath.Join(historyDir, "cursor-secret"))
+	secret, err = sharedSecretWithin(secretPatience, filepath.Join(historyDir, "cursor-secret"))
 	if err != nil {
-		// A full disk must not keep a gateway from serving.
+		// A full or hung disk must not keep a gateway from serving.
 		logger.Warn("cursors are not signed, so resumes count as new requests; give the cluster a --key", "error", err)
 	}
 	return secret, nil, nil
+}
+
+func sharedSecretWithin(patience time.Duration, path string) ([]byte, error) {
+	var secret []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		secret, err = sharedSecret(path)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return secret, err
+	case <-time.After(patience):
+		return nil, fmt.Errorf("the disk of %s has not answered for %v", path, patience)
+	}
 }
 
 // sharedSecret reads a file, which the first process to come fills with random text.
