@@ -82,7 +82,7 @@ func checkCordon(report status.Report, census control.Census, place control.Plac
 	if len(report.At(place))+len(census.There) == 0 {
 		return fmt.Errorf("%w; --force cordons it anyway", unknownPlace(report, place))
 	}
-	if last := report.LastAt(place, controls); len(last) > 0 {
+	if last := report.WithoutPeers(census.Unheard, place).LastAt(place, controls); len(last) > 0 {
 		return errLast(place, last[0])
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/operate/control"
 )
 
 type drainCommand struct {
@@ -34,18 +35,41 @@ func (c *drainCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if c.Name != "" {
 		return baton.Drain(ctx, target.node(), c.Name)
 	}
-	if last := target.report.OnlyAt(c.place()); len(last) > 0 && !c.Force {
-		return errLast(c.place(), last[0])
+	if err := c.checkPeers(ctx, target); err != nil {
+		return err
 	}
 	processes, err := c.cordon(ctx, target, stdout)
 	if err != nil {
 		return err
+	}
+	if err := c.checkPeers(ctx, target); err != nil { // one may have died during the wait
+		return fmt.Errorf("%s stays cordoned, and nothing there was ended: %w", c.place(), err)
 	}
 	if err := drainAll(ctx, target, processes, stdout); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(stdout, "%s is drained, and stays cordoned until \"baton uncordon --%s\"\n", c.place(), c.place())
 	return err
+}
+
+// checkPeers fails unless each job at the place has a peer elsewhere that answers now.
+func (c *drainCommand) checkPeers(ctx context.Context, target *target) error {
+	if c.Force {
+		return nil
+	}
+	place := c.place()
+	census, err := target.askAll(ctx, control.Question{Place: place})
+	if err != nil {
+		return err
+	}
+	report, err := c.readStatus(ctx, target.directory) // last, or it could list a process that was gone before it could be asked
+	if err != nil {
+		return err
+	}
+	if last := report.WithoutPeers(census.Unheard, place).OnlyAt(place); len(last) > 0 {
+		return errLast(place, last[0])
+	}
+	return nil
 }
 
 // drainAll ends processes side by side.

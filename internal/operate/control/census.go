@@ -64,6 +64,8 @@ type Census struct {
 	Gateways, There []directory.Record
 	// Silent has an error for each gateway that gave no answer, and each such stage that is or may be at the place.
 	Silent []error
+	// Unheard are all that were asked and gave no answer, wherever they are.
+	Unheard []directory.Record
 	// Expected are the processes at the place that were asked, and are not known to have ended.
 	Expected []directory.Record
 
@@ -165,6 +167,7 @@ func (c *Census) add(r reply, serves bool) {
 		c.Expected = append(c.Expected, r.from)
 	}
 	if r.err != nil {
+		c.Unheard = append(c.Unheard, r.from)
 		if serves && (isThere || info.Role != roster.Stage) {
 			c.Silent = append(c.Silent, r.err)
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/operate/control"
 )
 
@@ -20,6 +21,16 @@ func (r *Report) Obey(controls control.Controls) {
 			r.Endpoints[i].State = Cordoned
 		}
 	}
+}
+
+// WithoutPeers leaves out some processes, unless they are at a place. The directory lists a dead one for a whole lease.
+func (r Report) WithoutPeers(peers []directory.Record, place control.Place) Report {
+	isOut := func(p Process) bool {
+		return !place.Has(p.Host, p.Zone) &&
+			slices.ContainsFunc(peers, func(peer directory.Record) bool { return peer.Address == p.Address && peer.Epoch.Number == p.Epoch })
+	}
+	r.Gateways, r.Endpoints = slices.DeleteFunc(slices.Clone(r.Gateways), isOut), slices.DeleteFunc(slices.Clone(r.Endpoints), isOut)
+	return r
 }
 
 // LastAt returns what would have no serving process left if a place were added to some cordons.

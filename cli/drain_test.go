@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/memory"
+	"fernhollow.example/baton/internal/operate/control"
+	"fernhollow.example/baton/internal/operate/status"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/transport/tcp"
+)
+
+func TestAListedPeerThatDoesNotAnswerIsNoReplica(t *testing.T) {
+	names, place := memory.New(time.Minute), control.Place{Host: "a"}
+	for i, host := range []string{"a", "b"} {
+		info := roster.Info{Role: roster.Stage, Host: host, Replica: i, Protocol: wire.Protocol}
+		record := directory.Record{Name: host, Address: "127.0.0.1:0", Instance: uint64(i + 1), Meta: info.Encode()}
+		if _, err := names.Claim(t.Context(), record); err != nil {
+			t.Fatal(err)
+		}
+	}
+	entries, err := names.List(t.Context(), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := status.Of(nil, entries)
+	if err := checkCordon(report, control.Census{}, place, control.Controls{}); err != nil {
+		t.Fatal(err)
+	}
+	census, err := control.AskAll(t.Context(), names, tcp.New(tcp.Config{}), control.Question{Place: place})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if checkCordon(report, census, place, control.Controls{}) == nil {
+		t.Error("a dead peer lets the last replica be cordoned")
+	}
+}
