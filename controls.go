@@ -155,13 +155,24 @@ func (g *Gateway) answerCensus(argument string) ([]byte, error) {
 	return json.Marshal(answer)
 }
 
+// ExpectRequests keeps a cordon from being confirmed for some time from now. A server calls it when it passes
+// a load balancer's check, since requests keep coming until the balancer has checked again.
+func (g *Gateway) ExpectRequests(within time.Duration) {
+	g.expectedUntil.Store(int64(clock.Now() + within))
+}
+
+// mayGetRequests needs the node's lock.
+func (g *Gateway) mayGetRequests() bool {
+	return !g.draining || int64(clock.Now()) < g.expectedUntil.Load()
+}
+
 // workAt needs the node's lock.
 func (g *Gateway) workAt(place control.Place) (work control.Work) {
 	work.Streams, work.Copies = g.owner.WorkAt(place.Has)
 	if g.isAt(place.Has) {
 		work.Streams = max(g.streams(), int(g.replying.Load())) + int(g.arriving.Load())
 	}
-	if !g.controls.Cordoned(place.Host, place.Zone) || g.isAt(place.Has) && !g.draining {
+	if !g.controls.Cordoned(place.Host, place.Zone) || g.isAt(place.Has) && g.mayGetRequests() {
 		work.Open = 1
 	}
 	return work

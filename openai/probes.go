@@ -16,7 +16,7 @@ func (s *Server) probe(path string) func() error {
 	case "/livez":
 		return s.checkLive
 	case "/ready":
-		return func() error { return s.balancers.tell(s.checkRoom()) }
+		return s.checkForBalancer
 	case "/readyz":
 		return s.checkServing
 	}
@@ -27,6 +27,14 @@ func (s *Server) probe(path string) func() error {
 func (s *Server) checkLive() error {
 	s.pulses.latest()
 	return nil
+}
+
+func (s *Server) checkForBalancer() error {
+	err := s.balancers.tell(s.checkRoom())
+	if err == nil {
+		s.gateway.ExpectRequests(readyHolds)
+	}
+	return err
 }
 
 func (s *Server) checkRoom() error {
