@@ -45,7 +45,7 @@ type Court struct {
 
 // New returns a court, which needs Start.
 func New(config Config) *Court {
-	return &Court{config: config, juror: newJuror(), docket: newDocket()}
+	return &Court{config: config, juror: newJuror(), docket: newDocket(), guests: guests{callBackAt: clock.Never}}
 }
 
 // Juror describes the process as one.
@@ -73,6 +73,9 @@ func (c *Court) Tick(now clock.Time) {
 	if c.tenure != nil && now >= c.rollCall.dueAt {
 		c.callRoll(now)
 	}
+	if now >= c.guests.callBackAt {
+		c.callBack(now)
+	}
 	if now >= c.docket.dueAt {
 		c.reviewDocket(now)
 	}
@@ -83,7 +86,7 @@ func (c *Court) Tick(now clock.Time) {
 
 // Deadline is the latest time for the next Tick.
 func (c *Court) Deadline() clock.Time {
-	deadline := min(c.docket.dueAt, c.juror.dueAt)
+	deadline := min(c.docket.dueAt, c.juror.dueAt, c.guests.callBackAt)
 	if c.tenure != nil {
 		deadline = min(deadline, c.askAt, c.rollCall.dueAt)
 	}
@@ -97,6 +100,7 @@ type ask struct {
 	key     uint64
 	lease   time.Duration
 	at      clock.Time // by the holder's clock
+	invites bool       // the juror goes on with no directory, and takes guests; only then is it sent
 }
 
 func (a *ask) fields(c *codec.Codec) {
@@ -108,7 +112,9 @@ func (a *ask) fields(c *codec.Codec) {
 
 func (c *Court) send(s *link.Session, a ask) {
 	c.codec.StartWriting(nil)
-	a.fields(&c.codec)
+	if a.fields(&c.codec); a.invites {
+		c.codec.Bool(&a.invites)
+	}
 	s.SendToCourt(c.codec.Rest())
 }
 
@@ -117,12 +123,13 @@ func (c *Court) Take(s *link.Session, message []byte, now clock.Time) {
 	var a ask
 	c.codec.StartReading(message)
 	a.fields(&c.codec)
+	a.invites = len(c.codec.Rest()) > 0
 	switch {
 	case c.codec.Err() != nil:
 	case a.vouched:
 		c.takeVoucher(s.Juror().ID, a, now)
 	case c.vouch(s.Peer(), a, now):
-		a.vouched = true
+		a.vouched, a.invites = true, c.ridesOut(now)
 		c.send(s, a)
 	}
 }
