@@ -151,6 +151,10 @@ func (g *Gateway) answerCensus(argument string) ([]byte, error) {
 			answer.Quiet = append(answer.Quiet, directory.Record{Name: record.Name, Address: record.Address, Instance: record.Instance})
 		}
 	}
+	answer.Lapsed = slices.DeleteFunc(g.process.Node.Lapsed(), func(record directory.Record) bool {
+		info, _ := roster.Decode(record)
+		return !question.Has(info.Host, info.Zone)
+	})
 	g.process.Node.Inspect(func(clock.Time) { answer.Work = g.workAt(question.Place) })
 	return json.Marshal(answer)
 }

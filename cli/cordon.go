@@ -31,7 +31,7 @@ func (f placeFlags) check() error {
 
 type cordonCommand struct {
 	placeFlags
-	Force bool `env:"-" help:"Go on even if nothing runs there, or if no gateway or no replica of some stage would be left."`
+	Force bool `env:"-" help:"Go on even if nothing runs there, if a machine there has vanished, or if no gateway or no replica of some stage would be left."`
 	nodeTargetFlags
 }
 
@@ -43,23 +43,28 @@ func (c *cordonCommand) Run(ctx context.Context, stdout io.Writer) error {
 		return err
 	}
 	defer target.close()
-	_, err = c.cordon(ctx, target, stdout)
+	census, err := c.survey(ctx, target)
+	if err == nil {
+		_, err = c.cordon(ctx, target, census, stdout)
+	}
 	return err
 }
 
-// cordon returns the processes at the place, once it has no work.
-func (c *cordonCommand) cordon(ctx context.Context, target *target, stdout io.Writer) ([]directory.Record, error) {
-	place := c.place()
+// survey fails for a caller that could not follow a cordon's progress, as with the wrong --tls, so that it changes nothing.
+func (c *cordonCommand) survey(ctx context.Context, target *target) (control.Census, error) {
 	if err := needControls(target.report); err != nil {
-		return nil, err
+		return control.Census{}, err
 	}
-	// Nothing is changed by a caller that could not then follow the progress, as with the wrong --tls.
-	census, err := target.askAll(ctx, control.Question{Place: place})
-	if err != nil {
-		return nil, err
-	} else if len(census.Gateways)+len(census.There) == 0 && len(census.Silent) > 0 {
-		return nil, fmt.Errorf("no gateway answers: %w", census.Silent[0])
+	census, err := target.askAll(ctx, control.Question{Place: c.place(), VanishedAreOff: c.Force})
+	if err == nil && len(census.Gateways)+len(census.There) == 0 && len(census.Silent) > 0 {
+		err = fmt.Errorf("no gateway answers: %w", census.Silent[0])
 	}
+	return census, err
+}
+
+// cordon returns the processes at the place, once it has no work.
+func (c *cordonCommand) cordon(ctx context.Context, target *target, census control.Census, stdout io.Writer) ([]directory.Record, error) {
+	place := c.place()
 	controls, err := control.Update(ctx, target.directory, census.Newest, func(controls *control.Controls) error {
 		if err := checkCordon(target.report, census, place, *controls); err != nil && !c.Force && !slices.Contains(controls.Cordons, place) {
 			return err
@@ -71,7 +76,8 @@ func (c *cordonCommand) cordon(ctx context.Context, target *target, stdout io.Wr
 		return nil, err
 	}
 	fmt.Fprintf(stdout, "%s is cordoned\n", place)
-	if census, err = target.confirm(ctx, control.Question{Place: place, Controls: controls}, stdout, census.Expected...); err != nil {
+	question := control.Question{Place: place, Controls: controls, VanishedAreOff: c.Force}
+	if census, err = target.confirm(ctx, question, stdout, census.Expected...); err != nil {
 		return nil, fmt.Errorf("%s stays cordoned, and may still have work: %w", place, err)
 	}
 	_, err = fmt.Fprintf(stdout, "%s has no work\n", place)
@@ -79,7 +85,7 @@ func (c *cordonCommand) cordon(ctx context.Context, target *target, stdout io.Wr
 }
 
 func checkCordon(report status.Report, census control.Census, place control.Place, controls control.Controls) error {
-	if len(report.At(place))+len(census.There) == 0 {
+	if len(report.At(place))+len(census.There)+len(census.Expected) == 0 {
 		return fmt.Errorf("%w; --force cordons it anyway", unknownPlace(report, place))
 	}
 	if last := report.WithoutPeers(census.Unheard, place).LastAt(place, controls); len(last) > 0 {

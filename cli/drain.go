@@ -35,14 +35,15 @@ func (c *drainCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if c.Name != "" {
 		return baton.Drain(ctx, target.node(), c.Name)
 	}
-	if err := c.checkPeers(ctx, target); err != nil {
-		return err
-	}
-	processes, err := c.cordon(ctx, target, stdout)
+	census, err := c.checkPeers(ctx, target)
 	if err != nil {
 		return err
 	}
-	if err := c.checkPeers(ctx, target); err != nil { // one may have died during the wait
+	processes, err := c.cordon(ctx, target, census, stdout)
+	if err != nil {
+		return err
+	}
+	if _, err := c.checkPeers(ctx, target); err != nil { // one may have died during the wait
 		return fmt.Errorf("%s stays cordoned, and nothing there was ended: %w", c.place(), err)
 	}
 	if err := drainAll(ctx, target, processes, stdout); err != nil {
@@ -52,24 +53,20 @@ func (c *drainCommand) Run(ctx context.Context, stdout io.Writer) error {
 	return err
 }
 
-// checkPeers fails unless each job at the place has a peer elsewhere that answers now.
-func (c *drainCommand) checkPeers(ctx context.Context, target *target) error {
-	if c.Force {
-		return nil
-	}
-	place := c.place()
-	census, err := target.askAll(ctx, control.Question{Place: place})
-	if err != nil {
-		return err
+// checkPeers is survey, and also fails unless each job at the place has a peer elsewhere that answers now.
+func (c *drainCommand) checkPeers(ctx context.Context, target *target) (control.Census, error) {
+	census, err := c.survey(ctx, target)
+	if err != nil || c.Force {
+		return census, err
 	}
 	report, err := c.readStatus(ctx, target.directory) // last, or it could list a process that was gone before it could be asked
 	if err != nil {
-		return err
+		return census, err
 	}
-	if last := report.WithoutPeers(census.Unheard, place).OnlyAt(place); len(last) > 0 {
-		return errLast(place, last[0])
+	if last := report.WithoutPeers(census.Unheard, c.place()).OnlyAt(c.place()); len(last) > 0 {
+		return census, errLast(c.place(), last[0])
 	}
-	return nil
+	return census, nil
 }
 
 // drainAll ends processes side by side.

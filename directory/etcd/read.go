@@ -33,6 +33,15 @@ func (d *Directory) Lookup(ctx context.Context, name string) (directory.Record, 
 
 // List implements [directory.Directory].
 func (d *Directory) List(ctx context.Context, prefix string) ([]directory.Entry, error) {
+	return d.list(ctx, prefix, false)
+}
+
+// Lapsed returns the last holders of the names that are reserved for a jury's word, which List leaves out.
+func (d *Directory) Lapsed(ctx context.Context) ([]directory.Entry, error) {
+	return d.list(ctx, "", true)
+}
+
+func (d *Directory) list(ctx context.Context, prefix string, marked bool) ([]directory.Entry, error) {
 	reply, err := d.read(ctx, readTimeout, txn.GetAll(d.keys.name(prefix)), txn.GetAll(d.keys.beats(prefix)))
 	if err != nil {
 		return nil, err
@@ -47,7 +56,7 @@ func (d *Directory) List(ctx context.Context, prefix string) ([]directory.Entry,
 		if err != nil {
 			return nil, err
 		}
-		if stored.Mark == nil {
+		if (stored.Mark != nil) == marked {
 			entries = append(entries, directory.Entry{Record: record, Load: loads[record.Name]})
 		}
 	}

@@ -98,6 +98,7 @@ func (n *Node) Watch(ctx context.Context, prefix string, apply func([]directory.
 	n.config.Directory.Watch(ctx, prefix, func(changes []directory.Change) {
 		n.Do(func(now clock.Time) {
 			n.viewed = true
+			n.lapses.note(changes, now)
 			n.court.Observe(changes, now)
 		})
 	})

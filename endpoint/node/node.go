@@ -110,6 +110,7 @@ type Node struct {
 
 	dialErrors map[string]error // by address
 	drainedAs  map[uint64]bool  // the instances that were asked to drain
+	lapses     lapses
 }
 
 // NewRandom returns a generator with an unguessable seed.
@@ -141,6 +142,7 @@ func New(config Config, machine Machine) (*Node, error) {
 	n := &Node{
 		config: config, home: homeOf(config.Directory), machine: machine, listener: listener, address: address, random: NewRandom(), line: newLine(),
 		alarm: alarm, wakeAt: clock.Never, resumeAt: clock.Never, dialErrors: map[string]error{}, drainedAs: map[uint64]bool{},
+		lapses: lapses{},
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.farewell.ready = make(chan struct{})

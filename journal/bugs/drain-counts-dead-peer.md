@@ -6,7 +6,7 @@
 
 **Cause.** The check read the directory once, at the command's start. That lists a dead process for a whole lease.
 
-**Fix.** A peer that does not answer does not count, for `cordon` either. `drain --host` checks again after the cordon's wait, before it ends anything.
+**Fix.** A peer that does not answer does not count, for `cordon` either. `drain --host` checks again after the cordon's wait, before it ends anything. The first version checked before it knew that any process answered, so a wrong `--tls` was reported as a last replica.
 
 **Test.** `TestAListedPeerThatDoesNotAnswerIsNoReplica`. The second check has no test of its own.
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"net"
 	"slices"
 	"syscall"
 	"time"
@@ -33,6 +35,8 @@ const (
 type Question struct {
 	Place
 	Controls Controls `json:"controls,omitzero"`
+	// VanishedAreOff is the operator's word that machines which have lost their leases, and cannot be reached, are off.
+	VanishedAreOff bool `json:"-"`
 }
 
 // Answer is what one process says. A stage gives only itself and its peers.
@@ -43,6 +47,8 @@ type Answer struct {
 	// Peers are processes that serve with this one, and that the directory may not list. Quiet ones may be long gone.
 	Peers []directory.Record `json:"peers,omitempty"`
 	Quiet []directory.Record `json:"quiet,omitempty"`
+	// Lapsed are those at the place whose leases have run out lately.
+	Lapsed []directory.Record `json:"lapsed,omitempty"`
 }
 
 // Work is what gateways have at a place.
@@ -81,6 +87,10 @@ func (c Census) Done() bool { return c.Work == Work{} && len(c.Silent) == 0 }
 func AskAll(ctx context.Context, names directory.Directory, via transport.Transport, question Question, expected ...directory.Record) (Census, error) {
 	census := Census{question: question, via: via}
 	entries, err := names.List(ctx, "")
+	var lapsed []directory.Record
+	if err == nil {
+		lapsed, err = lapsedAt(ctx, names, question.Place)
+	}
 	if err != nil {
 		census.Expected = expected
 		return census, err
@@ -94,8 +104,25 @@ func AskAll(ctx context.Context, names directory.Directory, via transport.Transp
 			census.There = append(census.There, entry.Record)
 		}
 	}
-	census.spread(ctx, listed, expected)
+	census.spread(ctx, listed, expected, lapsed)
 	return census, ctx.Err()
+}
+
+// lapsedAt returns what the directory knows of [Answer.Lapsed]. It keeps a lapsed holder for as long as no gateway answers for it.
+func lapsedAt(ctx context.Context, names directory.Directory, place Place) (lapsed []directory.Record, err error) {
+	store, ok := names.(interface {
+		Lapsed(context.Context) ([]directory.Entry, error)
+	})
+	if !ok || place == (Place{}) {
+		return nil, nil
+	}
+	entries, err := store.Lapsed(ctx)
+	for _, entry := range entries {
+		if info, _ := roster.Decode(entry.Record); place.Has(info.Host, info.Zone) {
+			lapsed = append(lapsed, entry.Record)
+		}
+	}
+	return lapsed, err
 }
 
 // AskGatewaysAgain is a cheap look at the work. It is blind to gateways that have come since.
@@ -113,10 +140,10 @@ type reply struct {
 	err  error
 }
 
-func (c *Census) spread(ctx context.Context, next, expected []directory.Record) {
+func (c *Census) spread(ctx context.Context, next, expected, lapsed []directory.Record) {
 	var replies []reply
 	asked, serves := map[uint64]bool{}, map[uint64]bool{} // by instance
-	quiet := expected
+	quiet := slices.Concat(expected, lapsed)
 	for len(next)+len(quiet) > 0 {
 		for _, process := range next {
 			serves[process.Instance] = true
@@ -128,12 +155,47 @@ func (c *Census) spread(ctx context.Context, next, expected []directory.Record) 
 		next, quiet = nil, nil
 		for _, r := range c.ask(ctx, round) {
 			replies, next, quiet = append(replies, r), append(next, r.Peers...), append(quiet, r.Quiet...)
+			lapsed, quiet = append(lapsed, r.Lapsed...), append(quiet, r.Lapsed...)
 		}
 	}
+	var vanished []reply
 	for _, r := range replies {
-		isExpected := slices.ContainsFunc(expected, func(process directory.Record) bool { return process.Instance == r.from.Instance })
-		c.add(r, serves[r.from.Instance] || isExpected && !r.showsEnd(replies))
+		isAsked := func(process directory.Record) bool { return process.Instance == r.from.Instance }
+		mayRun := slices.ContainsFunc(expected, isAsked)
+		if i := slices.IndexFunc(lapsed, isAsked); i >= 0 && !mayRun && !serves[r.from.Instance] {
+			r.from, mayRun = lapsed[i], r.hangs() // a link tells of neither host nor zone
+			if r.isUnreachable() && !r.showsEnd(replies) {
+				vanished = append(vanished, r)
+			}
+		}
+		c.add(r, serves[r.from.Instance] || mayRun && !r.showsEnd(replies))
 	}
+	c.doubt(vanished)
+}
+
+// doubt takes lapsed processes that no connection reaches. A machine that is paused or cut off looks like one that is
+// off, and its gateway may still have clients. If others on it answer, only the address has gone, as a pod's does.
+func (c *Census) doubt(vanished []reply) {
+	for _, r := range vanished {
+		info, _ := roster.Decode(r.from)
+		hostAnswers := slices.ContainsFunc(c.There, func(other directory.Record) bool {
+			theirs, _ := roster.Decode(other)
+			return theirs.Host == info.Host
+		})
+		if info.Role == roster.Gateway && !hostAnswers && !c.question.VanishedAreOff {
+			c.Silent = append(c.Silent, fmt.Errorf("host %s may only be paused or cut off; if it is off, add --force: %w", info.Host, r.err))
+		}
+	}
+}
+
+func (r reply) isUnreachable() bool {
+	failure, ok := errors.AsType[*net.OpError](r.err)
+	return ok && failure.Op == "dial"
+}
+
+// hangs reports whether the process's port took the connection, and no answer came.
+func (r reply) hangs() bool {
+	return errors.Is(r.err, context.DeadlineExceeded) && !r.isUnreachable()
 }
 
 // showsEnd reports whether nothing listens at the process's address, or another has answered there.
