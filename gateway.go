@@ -129,7 +129,8 @@ type GatewayConfig struct {
 	BalancerDelay time.Duration
 
 	// CursorSecret signs cursors, and must be the same at every gateway: derive it from the cluster's
-	// key. No load of new requests refuses a resume with a signed cursor. With none, it is admitted like a new request.
+	// key. A resume with a signed cursor is admitted when new requests are refused, up to twice MaxGenerations.
+	// With no secret, it is admitted like a new request.
 	CursorSecret []byte
 	// AcceptedCursorSecret signs nothing, but cursors that it signed count as signed. It lets
 	// CursorSecret change one gateway at a time.

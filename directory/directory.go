@@ -1,8 +1,9 @@
 // Package directory defines the store of names, leases and epochs.
 //
 // One process at a time holds a name, under a lease. Each claim of a name has a higher epoch than
-// the last, or one of a new incarnation. The one rule that fencing rests on: a name gets its next
-// holder only after [Lease.Remaining] has reached zero for the last holder, or that holder has released it.
+// the last, or one of a new incarnation. docs/guarantees.md says what that rests on.
+// The one rule that fencing rests on: a name gets its next holder only after [Lease.Remaining] has
+// reached zero for the last holder, or that holder has released it.
 package directory
 
 import (
