@@ -182,6 +182,14 @@ func (g *Gateway) workAt(place control.Place) (work control.Work) {
 	return work
 }
 
+// Controls returns the cordons and shares that the gateway obeys, in the JSON of `baton status`.
+func (g *Gateway) Controls() []byte {
+	var controls control.Controls
+	g.process.Node.Inspect(func(clock.Time) { controls = g.controls })
+	encoded, _ := json.Marshal(control.Controls{Serial: controls.Serial, Cordons: controls.Cordons, Shares: controls.Shares}) // plain fields cannot fail
+	return encoded
+}
+
 // Share is what `baton share` has set for a gateway's model version.
 type Share struct {
 	// Serial rises with each change, so the highest among the version's gateways is the newest. It is 0 before the first.

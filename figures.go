@@ -80,13 +80,15 @@ type HolderView struct {
 type GatewayStats struct {
 	OwnerStats
 	Node NodeStats
+	// RefusedDraining counts the new requests that were refused with ErrDraining, without batch work.
+	RefusedDraining uint64
 	// DroppedHookCalls were never made, because a hook had blocked for too long.
 	DroppedHookCalls uint64
 }
 
 // Stats returns the present figures.
 func (g *Gateway) Stats() GatewayStats {
-	stats := GatewayStats{Node: g.process.Node.Stats()}
+	stats := GatewayStats{Node: g.process.Node.Stats(), RefusedDraining: g.turnedAway.Load()}
 	g.process.Node.Inspect(func(clock.Time) {
 		stats.OwnerStats, stats.DroppedHookCalls = OwnerStats(g.owner.Stats()), g.hooks.dropped
 	})

@@ -47,6 +47,8 @@ type departure struct {
 	arriving atomic.Int32
 	// replying counts those of BeginReply.
 	replying atomic.Int32
+	// turnedAway is RefusedDraining.
+	turnedAway atomic.Uint64
 	// expectedUntil is the clock.Time of ExpectRequests.
 	expectedUntil atomic.Int64
 	// started says that requests may have come, so that a load balancer may depend on the gateway.

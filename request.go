@@ -147,6 +147,9 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 	owner.NameRequest(&order, g.spec, request.Sampling.Seed != 0)
 	order.Client = request.Client // The names have the salt now, and a new salt must not earn a new share.
 	if err := (*sink)(s).findOwner(ctx, &order, brought); err != nil {
+		if errors.Is(err, ErrDraining) && request.Cursor == "" && s.tier > Batch {
+			g.turnedAway.Add(1)
+		}
 		return nil, publicRefusal(err)
 	}
 	return s, nil

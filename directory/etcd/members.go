@@ -10,6 +10,10 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"fernhollow.example/baton/directory/etcd/internal/relay"
 )
 
 // statusTimeout is how long a member has to answer before it counts as not serving.
@@ -29,6 +33,8 @@ type MemberStatus struct {
 	Full bool
 	// Problem says why the member does not serve, or what threatens it. It is empty if all is well.
 	Problem string
+	// Started is when its process began, by its own clock. It is zero if the member does not say.
+	Started time.Time
 }
 
 // report is what one address answered when asked for its status.
@@ -36,6 +42,7 @@ type report struct {
 	address string
 	status  *pb.StatusResponse // nil if there is an error
 	err     error
+	started time.Time
 	// members are those that it knows of. It is asked only if it has no leader.
 	members []*pb.Member
 }
@@ -95,7 +102,7 @@ func (d *Directory) findReport(ctx context.Context, member *pb.Member, reports [
 }
 
 func describe(member *pb.Member, r report) MemberStatus {
-	described := MemberStatus{Name: member.Name, Address: r.address, Full: hasSpaceAlarm(r.status), Problem: r.problem()}
+	described := MemberStatus{Name: member.Name, Address: r.address, Full: hasSpaceAlarm(r.status), Problem: r.problem(), Started: r.started}
 	described.Answers = r.isFrom(member)
 	described.Serving = described.Answers && r.status.GetLeader() != 0 && !member.IsLearner
 	described.Leader = described.Serving && r.status.GetLeader() == member.ID
@@ -108,8 +115,9 @@ func describe(member *pb.Member, r report) MemberStatus {
 func reportOf(ctx context.Context, member *endpoint) report {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	status, err := pb.NewMaintenanceClient(member.conn).Status(ctx, &pb.StatusRequest{})
-	r := report{address: member.address, status: status, err: err}
+	var header metadata.MD
+	status, err := pb.NewMaintenanceClient(member.conn).Status(ctx, &pb.StatusRequest{}, grpc.Header(&header))
+	r := report{address: member.address, status: status, err: err, started: relay.StartOf(header)}
 	if err == nil && status.Leader == 0 {
 		listing, _ := pb.NewClusterClient(member.conn).MemberList(ctx, &pb.MemberListRequest{}) // the names are only a help
 		r.members = listing.GetMembers()

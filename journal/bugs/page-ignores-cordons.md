@@ -9,3 +9,13 @@
 **Test.** `TestLivePageShowsCordonsAndGuests`, in a browser.
 
 **Cost.** One more read of the directory for each view.
+
+## Refusals, and outages
+
+**How it showed.** With the only host cordoned, the page counted 0 refusals where `bench` had 224, and left no incident. While the directory was down, it showed no cordon at all.
+
+**Cause.** No figure counted `ErrDraining`. The gateway's own view, which stands in for the directory, had no controls.
+
+**Fix.** `GatewayStats.RefusedDraining` counts new requests. They are an incident only if no other gateway of the model is open, since a load balancer takes the few of an ordinary drain elsewhere. For that reason they stay out of `baton_gateway_refused_total`, on which an alert fires. In an outage, the page has the controls that its gateway obeys.
+
+**Tests.** `TestACordonedGatewaysRefusalsCountAndAreAnIncidentIfNoOtherIsOpen` and `TestCordonsShowWhileTheDirectoryIsDown`.

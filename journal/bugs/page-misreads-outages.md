@@ -12,4 +12,15 @@ The first try added only stages, and the page then said "no gateway is serving" 
 
 **Cost.** A new kind of event, to which an earlier release's page gives its general title.
 
-**Still wrong.** A gateway's crash in an outage is dated by the directory's return. Its predecessor shows as unreachable for about 2 s after that return. Another gateway that became a guest may still be listed as lost. A member that restarts within two looks leaves no incident.
+## What that left
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A gateway's crash in an outage was dated by the directory's return | Only the directory told of it | In an outage, each gateway calls the next by name once a second, and a loss is dated by the first call that failed. All calling all would be 7,000 calls a second at 84 gateways | `TestAGatewaysCrashInAnOutageIsDatedByItsSilence` |
+| The same for a lone gateway | Its successor passed over a stopped pulse whose lease was still listed | It looks again until that has ended | `TestAPulseDatesACrashThatTheDirectoryTellsOfLate` |
+| A member that `up` restarted left no incident | It was back within two looks. Looking more often would still miss some | A member's status says when its process began | `TestAMembersRestartIsOneIncidentHoweverQuick` and `TestAMemberSaysWhenItStarted` |
+| The top line advised `baton member reset` while members started | It quoted a member's whole reason | The advice stays on the member's card. Having the member hold it back for 5 s was built first, but tests that wait for it would then have outwaited the lease that they check | `TestTheTopLineAdvisesNoResetOfAMemberThatStartsFirst` |
+
+On real processes, with one, two and three gateways, the crash was then dated within 0.1 s. An outage in which no request came now says so.
+
+A crashed gateway shows as unreachable until its lease ends, about 2 s after the directory's return. That is what `baton status` lists too.

@@ -120,6 +120,9 @@ func (m *Member) interceptor(s *server) grpc.UnaryServerInterceptor {
 		if err := grpc.SetHeader(ctx, relay.Offer()); err != nil {
 			return nil, err
 		}
+		if _, isStatus := request.(*pb.StatusRequest); isStatus {
+			_ = grpc.SetHeader(ctx, relay.Started(m.started)) // it has just worked
+		}
 		reply, err := next(ctx, request)
 		if err == nil && relay.IsCheck(ctx) && s.missesRevival() {
 			return nil, rpctypes.ErrGRPCNoLeader

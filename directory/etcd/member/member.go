@@ -63,6 +63,7 @@ type Member struct {
 	cfg       Config
 	log       *slog.Logger
 	flushLog  func()
+	started   time.Time
 	disk      *disk
 	peerTLS   transport.TLSInfo
 	peers     *http.Client
@@ -92,7 +93,7 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 		return nil, err
 	}
 	log, flushLog := spool.Logger(cmp.Or(cfg.Logger, slog.Default())) // a log that blocks must not stop Raft
-	m := &Member{cfg: cfg, log: log, flushLog: flushLog, peers: newPeerClient(cfg.TLS), done: make(chan struct{})}
+	m := &Member{cfg: cfg, log: log, flushLog: flushLog, started: time.Now(), peers: newPeerClient(cfg.TLS), done: make(chan struct{})}
 	m.relay = relay.NewServer(m.commit)
 	m.condition.note(errors.New("it is starting"))
 	bypassProxy(cfg, m.log)

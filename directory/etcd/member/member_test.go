@@ -80,6 +80,18 @@ func awaitServing(t *testing.T, dir *etcd.Directory, want int) {
 	})
 }
 
+func TestAMemberSaysWhenItStarted(t *testing.T) {
+	t.Parallel()
+	members, endpoints := configs(t, 1, nil)
+	before := time.Now()
+	start(t, members[0])
+	dir := open(t, endpoints, nil)
+	conformance.Eventually(t, "it says so", func() bool {
+		all, _ := dir.Members(t.Context())
+		return len(all) == 1 && !all[0].Started.Before(before)
+	})
+}
+
 func TestWithAKeyOnlyTheClusterGetsIn(t *testing.T) {
 	t.Parallel()
 	ours := key.Generate().TLS()

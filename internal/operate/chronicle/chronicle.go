@@ -122,6 +122,17 @@ func (c *Chronicle) Merge(excerpt Excerpt, now time.Time) {
 			c.put(tenant)
 		}
 	}
+	c.trim(now)
+}
+
+// Expire drops what is too old, which Merge does only when there is news.
+func (c *Chronicle) Expire(now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.trim(now)
+}
+
+func (c *Chronicle) trim(now time.Time) {
 	oldest := now.Add(-Retention).UnixMilli()
 	c.trimEvents(oldest)
 	c.trimDepartures(oldest)

@@ -1,6 +1,9 @@
 package chronicle
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"fernhollow.example/baton"
@@ -179,4 +182,23 @@ func TestAMembersAbsenceIsOneIncident(t *testing.T) {
 	g.MemberDown("directory/1", "it is catching up", at(3), at(6))
 	g.second(7, 0, 0)
 	g.expectIncidents(t, "The directory ran without directory/1: it does not answer {}")
+}
+
+func TestAPulseDatesACrashThatTheDirectoryTellsOfLate(t *testing.T) {
+	dir, g := t.TempDir(), newGateway(0)
+	path := filepath.Join(dir, g.clusterPrefix()+"crashed"+pulseSuffix)
+	if err := errors.Join(g.writePulse(path, "gateway/1", 60), os.Chtimes(path, at(1), at(1))); err != nil {
+		t.Fatal(err)
+	}
+	if !g.findStoppedPulses(dir, at(25)) {
+		t.Error("the search ends before the lease has")
+	}
+	g.sees(27, gone("gateway/1"))
+	g.second(28, 0, 0)
+	if g.findStoppedPulses(dir, at(28)) {
+		t.Error("the search goes on")
+	}
+	if got := g.Incidents(); len(got) != 1 || got[0].At > at(2).UnixMilli() {
+		t.Errorf("it crashed at %d, and the incidents are %+v", at(1).UnixMilli(), got)
+	}
 }

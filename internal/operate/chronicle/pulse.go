@@ -36,8 +36,13 @@ func (c *Chronicle) Pulse(ctx context.Context, dir string, gateway func() (name 
 	defer os.Remove(path)
 	c.findStoppedPulses(dir, time.Now())
 	// A gateway that has just given up its name gets the time to remove its pulse.
-	search := time.AfterFunc(pulseTimeout, func() { c.findStoppedPulses(dir, time.Now()) })
-	defer search.Stop()
+	go func() {
+		for ticks := time.Tick(pulseTimeout); ; {
+			if <-ticks; ctx.Err() != nil || !c.findStoppedPulses(dir, time.Now()) {
+				return
+			}
+		}
+	}()
 	for ticks := time.Tick(pulseInterval); ctx.Err() == nil; {
 		name, streams := gateway()
 		_ = c.writePulse(path, name, streams) // Keep warns of a bad disk
@@ -59,8 +64,9 @@ func (c *Chronicle) writePulse(path, name string, streams int) error {
 	return json.NewEncoder(file).Encode(pulse{Subject{Name: name, Host: tenant.Host}, tenant.Epoch, streams})
 }
 
-// findStoppedPulses records the loss of each gateway whose pulse and lease have both ended.
-func (c *Chronicle) findStoppedPulses(dir string, now time.Time) {
+// findStoppedPulses records the loss of each gateway whose pulse and lease have both ended. It reports whether
+// some lease has yet to: after an outage of the directory, only the pulse has the time of the crash.
+func (c *Chronicle) findStoppedPulses(dir string, now time.Time) (awaitsLease bool) {
 	files, _ := os.ReadDir(dir) // Keep warns of a bad disk
 	for _, file := range files {
 		if !strings.HasPrefix(file.Name(), c.clusterPrefix()) || !strings.HasSuffix(file.Name(), pulseSuffix) {
@@ -72,17 +78,20 @@ func (c *Chronicle) findStoppedPulses(dir string, now time.Time) {
 			continue
 		}
 		if holder := c.tenant(last.Name); holder.Epoch == last.Epoch && !holder.departed() {
-			continue // Apply will see it go
+			awaitsLease = true
+			continue
 		}
 		last.Term = last.Epoch.Number
-		if !c.knowsOfLoss(last.Subject, at) {
-			c.Merge(Excerpt{Events: []Event{{
-				Gateway: last.Name, Kind: GatewayLost, Began: at.UnixMilli(), Ended: at.UnixMilli(),
-				Subjects: []Subject{last.Subject}, Cost: Cost{Cut: last.Streams},
-			}}}, now)
+		if c.knowsOfCuts(last.Subject, at) {
+			last.Streams = 0
 		}
-		_ = os.Remove(path) // if it stays, its loss is known the next time
+		c.Merge(Excerpt{Events: []Event{{
+			Gateway: last.Name, Kind: GatewayLost, Began: at.UnixMilli(), Ended: at.UnixMilli(),
+			Subjects: []Subject{last.Subject}, Cost: Cost{Cut: last.Streams},
+		}}}, now)
+		_ = os.Remove(path) // if it stays, it gives the same event the next time
 	}
+	return awaitsLease
 }
 
 func readPulse(path string) (last pulse, at time.Time, err error) {
@@ -99,8 +108,8 @@ func readPulse(path string) (last pulse, at time.Time, err error) {
 	return last, info.ModTime(), err
 }
 
-func (c *Chronicle) knowsOfLoss(gateway Subject, since time.Time) bool {
+func (c *Chronicle) knowsOfCuts(gateway Subject, since time.Time) bool {
 	return slices.ContainsFunc(c.allEvents(), func(e Event) bool {
-		return e.Kind == GatewayLost && e.Cost.Held == 0 && slices.ContainsFunc(e.Subjects, gateway.mayBe) && e.Ended >= since.UnixMilli()
+		return e.Kind == GatewayLost && e.Cost.Cut > 0 && slices.ContainsFunc(e.Subjects, gateway.mayBe) && e.Ended >= since.UnixMilli()
 	})
 }

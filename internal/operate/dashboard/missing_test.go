@@ -3,9 +3,13 @@ package dashboard
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/memory"
 	"fernhollow.example/baton/internal/operate/chronicle"
 	"fernhollow.example/baton/internal/operate/status"
+	"fernhollow.example/baton/internal/roster"
 )
 
 func TestANameThatAGuestServesIsNotMissing(t *testing.T) {
@@ -13,5 +17,20 @@ func TestANameThatAGuestServesIsNotMissing(t *testing.T) {
 	s.addMissing([]chronicle.Tenant{{Subject: chronicle.Subject{Name: "gateway/0"}}, {Subject: chronicle.Subject{Name: "gateway/1"}}})
 	if !slices.Equal(s.Missing, []string{"gateway/1"}) {
 		t.Errorf("%v are missing", s.Missing)
+	}
+}
+
+func TestAQuietClusterForgetsALossAfterAWeek(t *testing.T) {
+	const week = 7 * 24 * time.Hour
+	for age, want := range map[time.Duration]int{week - time.Minute: 1, week + time.Minute: 0} {
+		d, then := pageAtHost(t, memory.New(time.Minute), 0), time.Now().Add(-age)
+		stage := directory.Record{Name: "fake/r0/s0", Meta: roster.Info{Role: roster.Stage}.Encode()}
+		for _, lost := range d.chronicle.Apply([]directory.Change{{Record: stage}, {Record: stage, Gone: true}}, then) {
+			d.recorder.Loss(lost, 0, then)
+		}
+		d.recorder.Publish("gateway/0", then)
+		if s := d.gather(t.Context()); len(s.Missing) != want || len(s.Incidents) != want {
+			t.Errorf("after %v, %q are missing, and the incidents are %+v", age, s.Missing, s.Incidents)
+		}
 	}
 }

@@ -1,9 +1,11 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -21,6 +23,8 @@ const (
 	topicNews = "news"
 	// noSuchTopic is in the answer of a gateway that has no live page, or an older one.
 	noSuchTopic = "knows nothing of"
+	// noNews is the last revision that there can be.
+	noNews = "18446744073709551615"
 	// newsTimeout is how long a frozen gateway may hold the page up.
 	newsTimeout = time.Second
 	// gossipSeconds is how often a gateway asks one other while nobody looks, so that what a
@@ -107,6 +111,7 @@ func (d *Dashboard) askAll(ctx context.Context) map[string]*condition {
 
 // keepInTouch follows the other gateways while nobody looks.
 func (d *Dashboard) keepInTouch(ctx context.Context) {
+	go d.watchGateways(ctx)
 	round := 0
 	repeat(ctx, time.Second, func() {
 		others := d.view.gatewaysBesides(d.config.Gateway.Name())
@@ -119,6 +124,46 @@ func (d *Dashboard) keepInTouch(ctx context.Context) {
 		}
 		round++
 	})
+}
+
+// watchGateways dates the others' crashes while the directory cannot.
+func (d *Dashboard) watchGateways(ctx context.Context) {
+	repeat(ctx, time.Second, func() {
+		stats := d.config.Gateway.Stats().Node
+		d.callRing(ctx, stats.OnJuryFor > 0 || stats.LeaseLeft <= 0)
+	})
+}
+
+// callRing calls the next gateways by name until one answers, so that each has one caller, and any that were silent.
+func (d *Dashboard) callRing(ctx context.Context, inOutage bool) {
+	own := d.config.Gateway.Name()
+	others := d.view.gatewaysBesides(own)
+	slices.SortFunc(others, func(a, b listing) int { return strings.Compare(a.Name, b.Name) })
+	next, _ := slices.BinarySearchFunc(others, own, func(l listing, name string) int { return strings.Compare(l.Name, name) })
+	var calling sync.WaitGroup
+	defer calling.Wait()
+	for _, other := range slices.Concat(others[next:], others[:next]) {
+		if !other.silentSince.IsZero() {
+			calling.Go(func() { d.call(ctx, other) })
+		} else if inOutage {
+			inOutage = !d.call(ctx, other)
+		}
+	}
+}
+
+// call notes and reports whether a gateway answers.
+func (d *Dashboard) call(ctx context.Context, other listing) (answers bool) {
+	ctx, cancel := context.WithTimeout(ctx, newsTimeout)
+	defer cancel()
+	askedAt := time.Now()
+	_, err := node.Ask(ctx, d.config.Node.Transport, other.Record, topicNews, noNews)
+	answers = err == nil || strings.Contains(err.Error(), noSuchTopic)
+	d.view.update(other.Record, func(listed *listing) {
+		if listed.silentSince = cmp.Or(listed.silentSince, askedAt); answers {
+			listed.silentSince = time.Time{}
+		}
+	})
+	return answers
 }
 
 // readGatewayLoads learns how many streams each gateway has, which is what its death would cost.

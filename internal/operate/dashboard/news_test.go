@@ -60,3 +60,30 @@ func TestAGatewayHearsFromThoseWithAPageAndBlamesNoneWithout(t *testing.T) {
 		t.Errorf("a stopped gateway is %+v", told)
 	}
 }
+
+func TestAGatewaysCrashInAnOutageIsDatedByItsSilence(t *testing.T) {
+	store := memory.New(time.Minute)
+	var pages []*Dashboard
+	var records []directory.Record
+	for index := range 3 {
+		pages = append(pages, pageAtHost(t, store, index))
+		record, err := store.Lookup(t.Context(), pages[index].config.Gateway.Name())
+		must(t, err)
+		records = append(records, record)
+		pages[0].apply([]directory.Change{{Record: record}})
+	}
+	survivor := pages[0]
+	pages[1].config.Gateway.Close()
+	pages[2].config.Gateway.Close()
+	survivor.callRing(t.Context(), true)
+	noticed := time.Now().UnixMilli()
+	time.Sleep(2 * time.Millisecond) // so that the directory's word has another time
+	survivor.callRing(t.Context(), false)
+	survivor.apply([]directory.Change{{Record: records[2], Gone: true}})
+	for giveUp := time.Now().Add(time.Minute); len(survivor.chronicle.Incidents()) == 0 && time.Now().Before(giveUp); time.Sleep(time.Millisecond) {
+		survivor.recorder.Publish("gateway/0", time.Now())
+	}
+	if got := survivor.chronicle.Incidents(); len(got) != 1 || got[0].At > noticed {
+		t.Errorf("it was silent by %d, and the incidents are %+v", noticed, got)
+	}
+}

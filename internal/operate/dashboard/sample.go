@@ -3,12 +3,15 @@ package dashboard
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/operate/chronicle"
 	"fernhollow.example/baton/internal/operate/metrics"
+	"fernhollow.example/baton/internal/roster"
 )
 
 // This file samples the gateway once a second, so that a page that opens after an incident still shows it.
@@ -114,6 +117,9 @@ func (d *Dashboard) sample(now time.Time) {
 	if c.Trouble != "" && !starting {
 		d.recorder.Condition(c.Trouble, c.Reason, now, now)
 	}
+	if stats.RefusedDraining > last.stats.RefusedDraining && !d.hasOpenPeer() {
+		d.recorder.Condition(chronicle.Outage, "every gateway is cordoned or draining", now, now)
+	}
 	if ridesOutOutage(stats) && ridesOutOutage(last.stats) { // one look may have met an election
 		d.recorder.Condition(chronicle.NoDirectory, "", now.Add(-stats.Node.OnJuryFor), now)
 	}
@@ -145,7 +151,20 @@ func servingStages(holders []baton.HolderView) (names []string) {
 	return names
 }
 
-func refusals(stats baton.GatewayStats) uint64 { return stats.RefusedNoStage + stats.RefusedOverloaded }
+func refusals(stats baton.GatewayStats) uint64 {
+	return stats.RefusedNoStage + stats.RefusedOverloaded + stats.RefusedDraining
+}
+
+// hasOpenPeer reports whether another gateway of the model takes new requests.
+func (d *Dashboard) hasOpenPeer() bool {
+	gateway, controls := d.config.Gateway, d.controls()
+	own := gateway.Name()
+	return slices.ContainsFunc(gateway.View(), func(other directory.Record) bool {
+		info, _ := roster.Decode(other)
+		isOpen := !info.Draining && !controls.Cordoned(info.Host, info.Zone)
+		return info.Role == roster.Gateway && other.Name != own && info.ModelName == gateway.Spec().Name && isOpen
+	})
+}
 
 // conditionOf takes the gateway's answer to a small request, and its figures now and a second ago.
 func conditionOf(refusal error, stats, before baton.GatewayStats) condition {

@@ -3,6 +3,7 @@ package dashboard
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"maps"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/operate/chronicle"
+	"fernhollow.example/baton/internal/operate/control"
 	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/roster"
 )
@@ -56,8 +58,10 @@ func (d *Dashboard) gather(ctx context.Context) state {
 	asking.Wait()
 	if err != nil {
 		report = d.ownReport(report.Directories)
+		report.Obey(d.controls())
 	}
 
+	d.chronicle.Expire(time.Now())
 	gateway := d.config.Gateway
 	s := state{
 		Now: time.Now().UnixMilli(), Gateway: gateway.Name(), Model: gateway.Spec().Name, Stages: gateway.Spec().Stages,
@@ -99,6 +103,11 @@ func (d *Dashboard) ownReport(members []status.Process) status.Report {
 	return report
 }
 
+func (d *Dashboard) controls() (controls control.Controls) {
+	_ = json.Unmarshal(d.config.Gateway.Controls(), &controls) // the gateway has just encoded them
+	return controls
+}
+
 // addGuests adds the processes that a directory which has just come back does not list yet, in place of whoever had their addresses.
 func (s *state) addGuests(inUse []directory.Record) {
 	var guests []directory.Entry
@@ -109,6 +118,7 @@ func (s *state) addGuests(inUse []directory.Record) {
 		}
 	}
 	isReplaced, unlisted := func(row status.Process) bool { return addresses[row.Address] }, status.Of(nil, guests)
+	unlisted.Obey(s.Cluster.Controls)
 	s.Cluster.Endpoints = append(slices.DeleteFunc(s.Cluster.Endpoints, isReplaced), unlisted.Endpoints...)
 	s.Cluster.Gateways = append(slices.DeleteFunc(s.Cluster.Gateways, isReplaced), unlisted.Gateways...)
 }
@@ -156,8 +166,12 @@ func (s *state) addMissing(missing []chronicle.Tenant) {
 func (s *state) addConditions(conditions map[string]*condition) {
 	for i := range s.Cluster.Gateways {
 		row := &s.Cluster.Gateways[i]
-		if c, asked := conditions[row.Name]; asked && c == nil && row.State == status.Serving {
+		switch c, asked := conditions[row.Name]; {
+		case !asked || row.State != status.Serving:
+		case c == nil:
 			row.State, row.Reason = status.Unreachable, "no answer to "+s.Gateway
+		case c.Draining && s.Cluster.Controls.Cordoned(row.Host, row.Zone): // in an outage, its record cannot say so
+			row.State = status.Cordoned
 		}
 	}
 	sums := map[int64]second{}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"fernhollow.example/baton/internal/operate/chronicle"
 	"fernhollow.example/baton/internal/operate/status"
@@ -22,6 +23,7 @@ type verdict struct {
 }
 
 func judge(s state, conditions map[string]*condition) verdict {
+	s.Cluster.Directories = withoutAdvice(s.Cluster.Directories)
 	var outages []string
 	if s.Stale {
 		outages = append(outages, cmp.Or(s.Cluster.NoDirectory, &status.NoDirectory{Gateway: s.Gateway}).String())
@@ -47,6 +49,15 @@ func judge(s state, conditions map[string]*condition) verdict {
 		return verdict{"degraded", reasons}
 	}
 	return verdict{"healthy", []string{"requests are accepted, and nothing is missing"}}
+}
+
+// withoutAdvice leaves it to the members' cards to name a reset. One that starts before its peers names it too.
+func withoutAdvice(members []status.Process) []status.Process {
+	members = slices.Clone(members)
+	for i := range members {
+		members[i].Reason, _, _ = strings.Cut(members[i].Reason, "; start the missing members")
+	}
+	return members
 }
 
 // accepting reports whether some gateway serves. One that is full still does.

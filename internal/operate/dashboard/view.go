@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -24,6 +25,8 @@ type listing struct {
 	directory.Entry
 	// heard is the revision of that gateway's chronicle up to which this one has its news, and heardOwn its own events.
 	heard, heardOwn uint64
+	// silentSince is when that gateway was asked, and has not answered since. It is zero while it answers.
+	silentSince time.Time
 }
 
 func (d *Dashboard) apply(changes []directory.Change) {
@@ -39,7 +42,7 @@ func (d *Dashboard) apply(changes []directory.Change) {
 		case listed != nil && servesOn(listed.Record, inUse()):
 			d.chronicle.Excuse([]string{tenant.Name})
 		case listed != nil && tenant.Role == roster.Gateway:
-			go d.recordGatewayLoss(tenant, listed.Entry, now)
+			go d.recordGatewayLoss(tenant, listed.Entry, cmp.Or(listed.silentSince, now))
 		default:
 			d.recorder.Loss(tenant, 0, now)
 		}
@@ -67,7 +70,6 @@ func servesOn(former directory.Record, inUse []directory.Record) bool {
 func (d *Dashboard) recordGatewayLoss(tenant chronicle.Tenant, last directory.Entry, at time.Time) {
 	ctx, cancel := context.WithTimeout(context.Background(), newsTimeout)
 	defer cancel()
-	const noNews = "18446744073709551615" // the last revision that there can be
 	if _, err := node.Ask(ctx, d.config.Node.Transport, last.Record, topicNews, noNews); err == nil || ctx.Err() != nil {
 		d.recorder.Silence(tenant, last.Load, at)
 	} else {

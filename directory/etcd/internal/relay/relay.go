@@ -16,6 +16,8 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/metadata"
@@ -30,6 +32,7 @@ const (
 	offerHeader    = "baton-relay"
 	version        = "1"
 	checkHeader    = "baton-check"
+	startedHeader  = "baton-started"
 	observerHeader = "baton-observer"
 
 	headerBytes  = 12
@@ -49,6 +52,17 @@ func Offer() metadata.MD { return metadata.Pairs(offerHeader, version) }
 
 // Offered reports whether a gRPC reply came from a member with a relay of this version.
 func Offered(header metadata.MD) bool { return slices.Contains(header.Get(offerHeader), version) }
+
+// Started is the header by which a member's status says when its process began.
+func Started(at time.Time) metadata.MD {
+	return metadata.Pairs(startedHeader, at.Format(time.RFC3339Nano))
+}
+
+// StartOf returns that time, or zero for a server that does not say.
+func StartOf(header metadata.MD) time.Time {
+	at, _ := time.Parse(time.RFC3339Nano, strings.Join(header.Get(startedHeader), ""))
+	return at
+}
 
 // AsCheck marks the gRPC calls made under a context as small, regular and of no use if late. A member
 // does not queue them behind claims and listings.

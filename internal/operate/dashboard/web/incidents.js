@@ -18,6 +18,7 @@ function costOf({ kind, began, ended, cost: { moves, cut, held, longestWait, fai
     refused && `${counted(refused, "request")} refused`,
   ].filter(Boolean);
   if (kind === "member-down" || kind === "no-directory") return parts.join(" · ");
+  if (kind === "outage" && !refused) parts.push("none came");
   if (kind === "stage-lost" && !moves) return "no stream was moved";
   if (kind === "gateway-lost" && !cut && !held) return "no streams known to be cut";
   return [...parts, ...(failed || cut || held ? [] : ["none failed"])].join(" · ");
