@@ -151,8 +151,23 @@ func (g *Gateway) answerCensus(argument string) ([]byte, error) {
 			answer.Quiet = append(answer.Quiet, directory.Record{Name: record.Name, Address: record.Address, Instance: record.Instance})
 		}
 	}
+	answer.Lapsed = slices.DeleteFunc(g.process.Node.Lapsed(), func(record directory.Record) bool {
+		info, _ := roster.Decode(record)
+		return !question.Has(info.Host, info.Zone)
+	})
 	g.process.Node.Inspect(func(clock.Time) { answer.Work = g.workAt(question.Place) })
 	return json.Marshal(answer)
+}
+
+// ExpectRequests keeps a cordon from being confirmed for some time from now. A server calls it when it passes
+// a load balancer's check, since requests keep coming until the balancer has checked again.
+func (g *Gateway) ExpectRequests(within time.Duration) {
+	g.expectedUntil.Store(int64(clock.Now() + within))
+}
+
+// mayGetRequests needs the node's lock.
+func (g *Gateway) mayGetRequests() bool {
+	return !g.draining || int64(clock.Now()) < g.expectedUntil.Load()
 }
 
 // workAt needs the node's lock.
@@ -161,10 +176,18 @@ func (g *Gateway) workAt(place control.Place) (work control.Work) {
 	if g.isAt(place.Has) {
 		work.Streams = max(g.streams(), int(g.replying.Load())) + int(g.arriving.Load())
 	}
-	if !g.controls.Cordoned(place.Host, place.Zone) || g.isAt(place.Has) && !g.draining {
+	if !g.controls.Cordoned(place.Host, place.Zone) || g.isAt(place.Has) && g.mayGetRequests() {
 		work.Open = 1
 	}
 	return work
+}
+
+// Controls returns the cordons and shares that the gateway obeys, in the JSON of `baton status`.
+func (g *Gateway) Controls() []byte {
+	var controls control.Controls
+	g.process.Node.Inspect(func(clock.Time) { controls = g.controls })
+	encoded, _ := json.Marshal(control.Controls{Serial: controls.Serial, Cordons: controls.Cordons, Shares: controls.Shares}) // plain fields cannot fail
+	return encoded
 }
 
 // Share is what `baton share` has set for a gateway's model version.
