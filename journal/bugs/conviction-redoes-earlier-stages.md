@@ -12,4 +12,6 @@
 
 **Wrong guesses.** They were first given up at once. A sound later stage then still had its permit, and ran a step beside its heir. And a stage reported such state as unreadable, which is no ground for running a step again. It now gives the true cause.
 
-**What is left.** A stream still starts again at every stage if it is being preempted, or began with stored or resumed state and has had no token since. Its later stages' stored state may rest on the same machine.
+**Prompts that began from state.** These still started again at every stage, for fear that a later stage's stored state rested on the same machine. Now the spoilt stages alone are rebuilt, and use no stored state. Without that second half the answers were right, but in 13 of 120 runs with a wrong cached prefix an heir found one, and every stage started again. The test is `TestAConvictionRepeatsNoEarlierStepOfAPromptThatBeganFromState`. Such a stream gets no help from the cache in a later failover.
+
+**What is left.** A stream still starts again at every stage if it is being preempted, or if only its cursor names the machine, and so not the stage.

@@ -91,7 +91,7 @@ func (o *Owner) purge(g *Generation, now clock.Time) bool {
 			first = min(first, m.stage)
 		}
 	}
-	if first > 0 && g.Routed() && !g.preempted && !g.Reusing() {
+	if first > 0 && g.Routed() && !g.preempted {
 		o.spoilFrom(g, first, now)
 		return true
 	}
@@ -108,6 +108,7 @@ func (o *Owner) purge(g *Generation, now clock.Time) bool {
 // spoilFrom recalls a stage and the later ones, which have read its outputs. Earlier stages keep their state.
 func (o *Owner) spoilFrom(g *Generation, first int, now clock.Time) {
 	g.tainted = true
+	g.afresh = g.afresh || g.Fresh() // a wrong prefix that a later stage has stored would make every stage start again
 	for stage := first; stage < len(g.slots); stage++ {
 		g.slots[stage].current.spoilt = true
 	}

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/record"
 )
@@ -30,5 +33,61 @@ func TestAConvictionRepeatsNoStepAtEarlierStages(t *testing.T) {
 		}
 		s.expect(steps == stage*c.positions(), "seed %d: %d stages ran %d steps for %d positions", seed, stage, steps, c.positions())
 		s.expect(s.count(record.Stepped, bad) > 0, "seed %d: the machine took no part", seed)
+	}
+}
+
+// computedTwice counts the positions of a client that the stages before one have computed more than once.
+func (s *script) computedTwice(c *client, before int) (again int) {
+	computed := map[[2]int]bool{}
+	for _, e := range s.record {
+		if (e.Kind == record.Stepped || e.Kind == record.Rebuilt) && e.Stage < before && slices.Contains(c.generations, e.Generation) {
+			for position := e.From; position < e.From+e.Count; position++ {
+				if computed[[2]int{e.Stage, position}] {
+					again++
+				}
+				computed[[2]int{e.Stage, position}] = true
+			}
+		}
+	}
+	return again
+}
+
+func TestAConvictionRepeatsNoEarlierStepOfAPromptThatBeganFromState(t *testing.T) {
+	for _, kind := range []string{"a cached prefix", "a wrong cached prefix", "a resume", "a resume from a wrong cached prefix"} {
+		for _, seed := range []uint64{0, 1, 30, 46, 54} {
+			t.Run(fmt.Sprint(kind, seed), func(t *testing.T) {
+				s := newSeededScript(t, seed, ownMachines, cachesForLong, func(s *setup) {
+					s.checked, s.standby = true, []placement.Standby{placement.Never, placement.Always}[seed/2%2]
+				})
+				stage, first := 1+int(seed%2), s.newClient(0, 700, 200)
+				if strings.Contains(kind, "wrong") { // at whichever machine gets it
+					s.await("a route", func() bool { return first.stream != nil && first.stream.generation.Routed() })
+					s.flaws = append(s.flaws, flaw{replica: s.at(first, stage).info.Replica, stage: stage, share: 1, spares: func(seed uint32) bool { return seed != first.seed() }})
+				}
+				s.awaitTokens(first, 5)
+				shared := map[bool]int{true: 640}[kind != "a resume"]
+				prompt := slices.Concat(first.request.Prompt[:shared], randomPrompt(s.random, 3900-shared))
+				c := s.send(0, owner.Request{Prompt: prompt, MaxTokens: 20, Sampling: first.request.Sampling, Resumable: true})
+				c.follows = first
+				s.runFor(200 * time.Millisecond)
+				if strings.Contains(kind, "resume") {
+					c.hangUp(0)
+					s.runFor(20 * time.Millisecond)
+					c.connect()
+					s.runFor(50 * time.Millisecond)
+				}
+				s.expect(c.stream.generation.Reusing(), "it began from no state")
+				first.cancel()
+				bad := s.at(c, stage)
+				s.flaws = nil
+				s.spoil(bad, 1)
+				s.awaitConviction(bad)
+				s.awaitRightAnswer(c)
+				s.verdict()
+				again := s.computedTwice(c, stage)
+				measured(t, "sound stages ran %d steps again", again)
+				s.expect(again == 0, "that is too many")
+			})
+		}
 	}
 }
