@@ -71,8 +71,8 @@ Each of these is a pair of runs that look the same until the gateway must choose
 | `bad-request-ends-two-replicas` | One kill on two replicas. All its streams need the other within 5 s |
 | `hung-call-holds-bystanders`, if the engine declares nothing | A call that compiles for 20 s |
 
-`copies-end-a-fifth` is narrower, and has no such proof. A retry during the last try is now refused, and after two losses a short prompt waits for any copy that still runs. Copies that start a moment apart still end five processes in 12 of 600 runs.
+`copies-end-a-fifth` is narrower: see [what is left of it](bugs/copies-empty-a-stage.md).
 
 ## A bystander can still be ended
 
-Seeds 31044861 and 31062945 each end a good request with 500. Its record began in its prompt, and one crash was in a call that it shared with the bad request. It then got one token after each failover, and only two in a row clear a record. A prompt's record counts every process that ends within 32 positions, since copies of a prompt crash side by side, so the fourth crash spent it. That is `bystander-ends-with-bad-request`. Counting only crashes before the first token would end it, but an engine that crashes one token late could then end eight processes, and not four. That was not tried.
+Seeds 31044861 and 31062945 each end a good request with 500. Its record began in its prompt, and one crash was in a call that it shared with the bad request. It then got one token after each failover, and only two in a row clear a record. A prompt's record counts every process that ends within 32 positions, since copies of a prompt crash side by side, so the fourth crash spent it. That is `bystander-ends-with-bad-request`. Counting only crashes before the first token would end it, but an engine that crashes one token late could then end eight processes, and not four. [That was done later](bugs/bystander-ends-with-bad-request.md).

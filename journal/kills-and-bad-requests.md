@@ -14,7 +14,7 @@ The table is from 4184008. [The choice is now made once](bugs/two-kills-strand-r
 
 ## Why the rest stay open
 
-Any limit of N silent deaths fails a good request at N kills, and lets a bad one end N processes. `kills-end-request` and `bystander-ends-with-bad-request` are the first side of that. `bad-request-ends-two-replicas` and `copies-end-a-fifth` are the second. `late-crash-ends-many` is the same choice for a stream that has tokens between its losses. Moving a count only moves a bug from one side to the other.
+Any limit of N silent deaths fails a good request at N kills, and lets a bad one end N processes. `kills-end-request` is the first side of that. `bad-request-ends-two-replicas` and `copies-end-a-fifth` are the second. `late-crash-ends-many` is the same choice for a stream that has tokens between its losses. Moving a count only moves a bug from one side to the other.
 
 `hung-call-holds-bystanders` follows from another promise. A call of a live process may still return, so running its steps elsewhere could run them twice.
 

@@ -17,5 +17,6 @@
 **What is left, and why.**
 
 - *The wait.* For 20 s a hung call looks like a compilation. A stage that gave up within 5 s would end healthy engines, and their steps would run twice, which is worse than any wait. Sparing only new engines does not help, since engines also compile for each new shape. The step cannot start elsewhere while the call may return.
+- *A shorter wait was tried.* An exit after 4 s clears both known tests. But engines that compile then exit and requests are refused (`TestEnginesThatAllCompileServeWithoutAnExit`), and steps run twice (`TestAHaltingStageWaitsForALongCall`).
 - *A slow call after a hung one* (`TestKnownAHungCallAndASlowOneFailAStream`). 23 s and 8 s are more than the 30 s in which a generation must advance or fail. Until the second call returns, it looks like a request that hangs every engine, which is promised its error by then. One of the three figures would have to give.
 - *More streams in the call than there are heirs.* Some must share one with a bad token. [A later fix](hung-call-leaves-no-time.md) saves more of them.

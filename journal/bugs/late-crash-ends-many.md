@@ -26,3 +26,13 @@ A stream that has lost two holders of a stage, with tokens between, gets a stand
 | Those that waited over 5 s | 71 | 90 | not run | 353 |
 
 Random kills look like a late crash too often, and streams that meet them come first, so both were dropped. Applying the second only to state that is no longer copied left runs of 234 processes. A standby that waited for the next round, as an heir's usually does, came too late for a delay of 0.1 s.
+
+A third try counted every loss with no standby ready towards the eight, and not only the first after each token. The two counts multiply today, which is where the dozens come from.
+
+| In the simulator | Today | Every loss counts |
+| --- | --: | --: |
+| Most processes ended, in 48 runs with a late crash and 2 to 7 replicas | 26 | 10 |
+| Other streams that failed in those, of 576 | 155 | 18 |
+| Streams that failed under 40 random kills, 0.3 to 1 s apart, of 1,296 | 183 | 566 |
+
+It moves the failures to streams that have met only kills, so it was dropped too.

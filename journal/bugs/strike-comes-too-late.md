@@ -17,9 +17,9 @@
 
 **A wrong guess.** The second seed was first put down to two gateways. It has one.
 
-**Still open: `copies-end-a-fifth`.** The first test showed another shape. A retry that comes while the left call still runs can go to another holder, and end that too. No fix was built. A strike for every last try that is left would reach other gateways too, but any report that shows a free engine voids it, and one can be sent just before the bad call begins.
+**Another shape.** A retry that comes while the left call still runs can go to another holder, and end that too. No fix was built. A strike for every last try that is left would reach other gateways too, but any report that shows a free engine voids it, and one can be sent just before the bad call begins.
 
-Three copies that start within 60 ms also ended more than four, in 33 of 1,500 simulated runs, before these fixes and after (`TestCopiesThatStartAMomentApartEndFourProcessesInAll`). On real processes they ended five in one run of nine. In the run that was traced, the fourth died in a copy's first call, which is shared. No fix was built, since a verdict without a call of its own would fall on bystanders too.
+Three copies that start within 60 ms also ended more than four, in 33 of 1,500 simulated runs, before these fixes and after (`TestCopiesThatStartAMomentApartEndFourProcessesInAll`). On real processes they ended five in one run of nine. In the run that was traced, the fourth died in a copy's first call, which is shared. [Such copies now share one count](copies-empty-a-stage.md).
 
 **Two other seeds** are the known issue `five-kills-end-request`.
 

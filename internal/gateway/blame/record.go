@@ -234,9 +234,16 @@ func (r *Record) Convicts(machines bool) bool {
 }
 
 // Repeats counts the processes of a stage that a prompt may have ended since any copy of it last got further.
-func (r *Record) Repeats(stage int) int {
+func (r *Record) Repeats(stage int) int { return len(r.repeats(stage, failure.stands)) }
+
+func (r *Record) repeats(stage int, fits func(failure) bool) []failure {
 	reached := r.reached(stage)
-	return len(r.ended(stage, func(f failure) bool { return f.Reached+onePlace > reached }))
+	return r.ended(stage, func(f failure) bool { return f.Reached+onePlace > reached && fits(f) })
+}
+
+// hitPrefillOrCall is false for a loss that a prompt has met after a token, and so as any stream does, outside its own calls.
+func (r *Record) hitPrefillOrCall(f failure) bool {
+	return f.inCall() || !slices.ContainsFunc(r.failures, func(other failure) bool { return other.Length < f.Length })
 }
 
 func (r *Record) reached(stage int) (reached int) {
@@ -255,7 +262,7 @@ func (r *Record) PassedBy(stage, delivered int) bool {
 func (r *Record) Spent(stage int, tag uint64) bool {
 	repeats := len(r.ended(stage, failure.inCall))
 	if repeats > 0 && !r.Subject.Sampled { // copies of a prompt end processes side by side, before any call is announced
-		repeats = r.Repeats(stage)
+		repeats = len(r.repeats(stage, r.hitPrefillOrCall))
 	}
 	return repeats >= maxRepeats || r.Losses(stage, tag) >= MaxLosses
 }

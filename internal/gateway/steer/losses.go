@@ -147,15 +147,15 @@ func (s *Gateway) judge(g *owner.Generation, stage int, now clock.Time) error {
 	case s.awaitsInputCheck(g, stage):
 	case s.barIfConvicted(&p.records, now):
 		return fmt.Errorf("%w at stage %d", owner.ErrPoisonous, stage)
-	case s.spent(g, stage) && p.record.Certain(stage) && p.relapses.Certain(stage):
+	case s.spent(g, stage, now) && p.record.Certain(stage) && p.relapses.Certain(stage):
 		return fmt.Errorf("%w at stage %d, wherever it was tried", owner.ErrModel, stage)
 	}
 	return nil
 }
 
-func (s *Gateway) spent(g *owner.Generation, stage int) bool {
+func (s *Gateway) spent(g *owner.Generation, stage int, now clock.Time) bool {
 	p := planOf(g)
-	if !p.failed { // a retry that has waited its pause out gets a try
+	if !p.failed && p.record.Pause(p.tag, now) == 0 { // a retry that has waited its pause out gets a try
 		return false
 	}
 	return max(p.record.Losses(stage, p.tag), p.relapses.Count(stage)) >= blame.MaxLosses || p.record.Spent(stage, p.tag) && !s.provenByCopy(g, stage)

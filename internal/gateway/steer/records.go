@@ -53,6 +53,13 @@ func (s *Gateway) findRecords(r *owner.Request, now clock.Time) (records, error)
 	return p, s.refuseSuspect(p.record)
 }
 
+// joinPromptsRecord has a copy answer for the failures under its prompt, though it has met none itself.
+func (s *Gateway) joinPromptsRecord(g *owner.Generation, now clock.Time) {
+	if p := planOf(g); p.record == nil && inPrompt(g) {
+		p.record = s.ledger.Find(wire.Subject{Request: p.request}, now)
+	}
+}
+
 // openRecord returns the record that a generation's next failure belongs in.
 func (s *Gateway) openRecord(g *owner.Generation, transfer bool, now clock.Time) *blame.Record {
 	p := planOf(g)

@@ -49,7 +49,7 @@ func (s policy) Isolation(g *owner.Generation, stage int) wire.Isolation {
 // has had all its tries gets none. Any other may only have met kills, and gets it before it would stall.
 func (s *Gateway) holdBack(g *owner.Generation, stage int, now clock.Time) bool {
 	p := planOf(g)
-	if s.spent(g, stage) || s.awaitsCopy(g, stage) || s.awaitsInputCheck(g, stage) {
+	if s.spent(g, stage, now) || s.awaitsCopy(g, stage) || s.awaitsInputCheck(g, stage) {
 		return true
 	}
 	deadly, proven := p.record.Deadly(stage)
@@ -67,20 +67,25 @@ func (s *Gateway) holdBack(g *owner.Generation, stage int, now clock.Time) bool 
 }
 
 // awaitsCopy reports whether a short prompt that has lost two processes waits for a copy that still runs, which
-// will either clear it or end a process by itself.
+// will either clear it or end a process by itself. One that has yet to start also lets a copy's rebuild go first.
 func (s *Gateway) awaitsCopy(g *owner.Generation, stage int) bool {
 	p := planOf(g)
-	if !g.Routed() || !inPrompt(g) || p.record.Repeats(stage) < 2 {
+	if !inPrompt(g) || p.record.Repeats(stage) < 2 {
 		return false
 	}
 	runs := func(other *owner.Generation) bool {
-		return planOf(other).request == p.request && other.Routed() && !other.Current(stage).Lost()
+		if planOf(other).request != p.request || !other.Routed() {
+			return false
+		}
+		b := other.Current(stage)
+		return (!b.Lost() || !g.Routed()) && movable(g, at(b))
 	}
-	return movable(g, at(g.Current(stage))) && slices.ContainsFunc(s.Generations(), runs) && !s.provenByCopy(g, stage)
+	return slices.ContainsFunc(s.Generations(), runs) && !s.provenByCopy(g, stage)
 }
 
 // holdOrEnd is holdBack for a generation that may meanwhile have been judged.
 func (s *Gateway) holdOrEnd(g *owner.Generation, stage int, now clock.Time) bool {
+	s.joinPromptsRecord(g, now)
 	if err := s.judge(g, stage, now); err != nil {
 		s.Cancel(g, err, now)
 		return true

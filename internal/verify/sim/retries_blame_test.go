@@ -240,8 +240,8 @@ func TestBadPromptsThatFailTogetherEndFourProcessesEach(t *testing.T) {
 	}
 }
 
-// endedByCopies returns the most processes that three copies of a bad prompt end, which start a moment apart.
-func endedByCopies(t *testing.T, seeds ...uint64) (most int) {
+// endedByCopies returns the most processes that some copies of a bad prompt end, which start a moment apart.
+func endedByCopies(t *testing.T, copies int, seeds ...uint64) (most int) {
 	t.Helper()
 	for _, seed := range seeds {
 		s := newSeededScript(t, seed, replicas(10), slowRestarts, func(s *setup) {
@@ -251,7 +251,7 @@ func endedByCopies(t *testing.T, seeds ...uint64) (most int) {
 		s.crowd(24, 40)
 		first := s.newClient(0, 20, 20)
 		s.poison(first, 0, 5, exits)
-		for range 2 {
+		for range copies - 1 {
 			s.send(s.upTo(time.Duration(seed%7)*10*time.Millisecond), first.request)
 		}
 		s.awaitClients()
@@ -260,19 +260,21 @@ func endedByCopies(t *testing.T, seeds ...uint64) (most int) {
 	return most
 }
 
-// About one run in fifty shows it.
-func TestKnownCopiesEndAFifthProcess(t *testing.T) {
-	t.Parallel()
-	var verdict error
-	for seed := uint64(0); seed < 600 && verdict == nil; seed++ {
-		verdict = beyond(endedByCopies(t, seed), maxRepeats)
-	}
-	known.Fails(t, "copies-end-a-fifth", verdict)
+// Each has begun its first call, on a process of its own, before any has failed.
+func TestKnownManyCopiesEachEndAProcess(t *testing.T) {
+	known.Fails(t, "copies-end-a-fifth", beyond(endedByCopies(t, 8, 1, 2, 3), maxRepeats))
+}
+
+// One waits in line at a holder that another ends, or arrives while another is being rebuilt.
+func TestACopyThatHasMetNoFailureSharesTheCount(t *testing.T) {
+	most := endedByCopies(t, 3, 69, 76, 171, 202, 258, 279, 419, 572)
+	measured(t, "they ended at most %d processes", most)
+	expectNil(t, beyond(most, maxRepeats))
 }
 
 // One copy has lost two processes before another's first call.
 func TestCopiesThatStartAMomentApartEndFourProcessesInAll(t *testing.T) {
-	most := endedByCopies(t, 11, 110, 118, 222)
+	most := endedByCopies(t, 3, 11, 110, 118, 222)
 	measured(t, "they ended at most %d processes", most)
 	expectNil(t, beyond(most, maxRepeats))
 }
