@@ -52,7 +52,7 @@ func (m *CheckDue) fields(c *codec.Codec) { m.Specimen.fields(c) }
 // Check asks a holder to compute a specimen, or else the made-up input that a seed stands for. [Checked] answers it.
 type Check struct {
 	Seed uint64
-	// Again is for a second time. The holder then also repeats its first answer.
+	// Again is for a second time. The holder then also repeats its first answer, and computes its [Docket]'s reference.
 	Again    bool
 	Specimen Specimen
 }
@@ -70,6 +70,8 @@ type Checked struct {
 	Answer uint64
 	// Changed says that the holder no longer gives its first answer.
 	Changed bool
+	// Reference is its answer to the reference that has ReferenceSeed.
+	ReferenceSeed, Reference uint64
 	// Pass is what the holder is to be told if Answer is right, unless it is empty.
 	Pass Passed
 }
@@ -79,6 +81,8 @@ func (m *Checked) fields(c *codec.Codec) {
 	m.Check.fields(c)
 	c.Uint64(&m.Answer)
 	c.Bool(&m.Changed)
+	c.Uint64(&m.ReferenceSeed)
+	c.Uint64(&m.Reference)
 	m.Pass.fields(c)
 }
 

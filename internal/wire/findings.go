@@ -38,9 +38,8 @@ type Dispute struct {
 	Seed     uint64
 	Number   int
 	Specimen Specimen
-	// Right is the answer that has won. Until one has, Voters has the machines that have a say.
-	Right  Tally
-	Voters []string
+	// Right is the answer that has won, if one has.
+	Right Tally
 }
 
 // Open reports whether the vote still waits for absent machines.
@@ -55,7 +54,6 @@ func disputeFields(c *codec.Codec, d *Dispute) {
 	c.Count(&d.Number)
 	d.Specimen.fields(c)
 	d.Right.fields(c)
-	codec.List(c, &d.Voters, (*codec.Codec).String)
 }
 
 // Docket is what the votes on one stage have shown. Owners and holders tell each other, so that
@@ -63,6 +61,10 @@ func disputeFields(c *codec.Codec, d *Dispute) {
 type Docket struct {
 	// First is the outcome of the vote on first answers.
 	First Tally
+	// Machines is the most that have been admitted at one time.
+	Machines int
+	// Reference is the fresh input on which the most holders have agreed. It speaks for them when they are gone.
+	Reference Dispute
 	// Contested says that holders have differed.
 	Contested bool
 	// Disputes has the oldest first. The list is never changed in place, so it can be shared.
@@ -94,7 +96,10 @@ func (k Docket) With(other Docket) Docket {
 	if outweighed {
 		k.First = other.First
 	}
-	k.Contested = k.Contested || other.Contested
+	k.Machines, k.Contested = max(k.Machines, other.Machines), k.Contested || other.Contested
+	if other.Reference.supersedes(k.Reference) {
+		k.Reference = other.Reference
+	}
 	for _, d := range other.Disputes {
 		if k.lacks(d) {
 			all := append(slices.DeleteFunc(slices.Clone(k.Disputes), func(old Dispute) bool { return old.Seed == d.Seed }), d)
@@ -107,9 +112,14 @@ func (k Docket) With(other Docket) Docket {
 
 // Since returns the messages that tell what the docket adds to an older one.
 func (k Docket) Since(older Docket) (news []*Findings) {
-	part := Docket{First: k.First, Contested: k.Contested}
-	if k.First != older.First || k.Contested != older.Contested {
+	part := Docket{First: k.First, Machines: k.Machines, Contested: k.Contested}
+	if k.First != older.First || k.Machines != older.Machines || k.Contested != older.Contested {
 		news = append(news, &Findings{Docket: part})
+	}
+	if k.Reference != older.Reference {
+		m := &Findings{Docket: part}
+		m.Reference = k.Reference
+		news = append(news, m)
 	}
 	for _, d := range k.Disputes {
 		if older.lacks(d) {
@@ -120,7 +130,7 @@ func (k Docket) Since(older Docket) (news []*Findings) {
 	return news
 }
 
-// Findings tells a part of a [Docket]. It has at most one dispute, since a specimen can be large.
+// Findings tells a part of a [Docket]. It has at most one input, since a specimen can be large.
 type Findings struct {
 	Docket
 	// Afresh says that the holder has only what follows, whatever it was sent on an earlier link.
@@ -130,6 +140,8 @@ type Findings struct {
 func (*Findings) kind() uint8 { return kindFindings }
 func (m *Findings) fields(c *codec.Codec) {
 	m.First.fields(c)
+	c.Count(&m.Machines)
+	disputeFields(c, &m.Reference)
 	c.Bool(&m.Contested)
 	codec.List(c, &m.Disputes, disputeFields)
 	c.Bool(&m.Afresh)

@@ -30,4 +30,4 @@ Both votes are now one `vote.Poll`. The findings lapse when all of a stage's pro
 
 **Wrong guesses.** A gateway first kept the findings only if it had seen a winner killed. A new gateway has seen nothing, so it forgot them when the losers restarted. It must have seen a drain to forget.
 
-**Later.** [Every dispute is kept](later-dispute-clears-loser.md), and [a vote waits for all who could turn it](wrong-pair-outvotes-one.md).
+**Later.** [Every dispute is kept](later-dispute-clears-loser.md), [a drain ends no ruling](drain-erases-rulings.md), and [a vote waits for all who could turn it](wrong-pair-outvotes-one.md).

@@ -14,20 +14,16 @@ import (
 const whySuspended = "its stage's machines disagree, and the vote waits for others that are away"
 
 // adjourn opens a dispute, unless all who serve are ahead in it or there is a ruling already.
-func (s *Gateway) adjourn(e *exam, poll vote.Poll, unheard []vote.Ballot, now clock.Time) {
+func (s *Gateway) adjourn(e *exam, poll vote.Poll, now clock.Time) {
 	votes, lead := poll.Lead()
 	ahead := poll.Winner()
 	for _, t := range e.sitters {
-		behind := differ(t.answer, ahead.Answer) || t.firm && lead == 0
+		behind := differ(t.answer, ahead.Answer) || t.firm && lead == 0 || s.defiesReference(t)
 		if !behind || !t.admitted() || e.earlier.Answer != 0 {
 			continue
 		}
 		if !s.adjourned(e) {
-			d := wire.Dispute{Seed: e.seed, Specimen: e.specimen}
-			for _, b := range slices.Concat(poll.Ballots, unheard) {
-				d.Voters = append(d.Voters, b.Machine)
-			}
-			s.noteDispute(e.stage, d, now)
+			s.noteDispute(e.stage, wire.Dispute{Seed: e.seed, Specimen: e.specimen}, now)
 			s.suspendIfAdjourned(e.stage, now)
 		}
 		if votes > 1 && lead > 0 {
@@ -66,7 +62,7 @@ func (s *Gateway) followAdjournments(stage int, now clock.Time) {
 		if !d.Open() || slices.ContainsFunc(s.checks.exams, func(e *exam) bool { return e.seed == d.Seed }) {
 			continue
 		}
-		e := &exam{stage: stage, seed: d.Seed, specimen: d.Specimen, takenUpAt: now, hasPanel: true}
+		e := &exam{stage: stage, seed: d.Seed, specimen: d.Specimen, hasPanel: true}
 		if s.seat(e, s.reserves(e, true), panelSize, now); len(e.sitters) > 0 {
 			s.checks.exams = append(s.checks.exams, e)
 		}

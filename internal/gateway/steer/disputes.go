@@ -1,9 +1,9 @@
 package steer
 
 import (
+	"fmt"
 	"slices"
 
-	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/vote"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
@@ -12,7 +12,7 @@ import (
 // This file settles an exam whose answers differ. A conviction is for good, so there is none while those that
 // have not been heard could turn the vote round. The exam is then adjourned: see adjournments.go.
 
-// settle convicts those that are outvoted.
+// settle convicts those that are outvoted, unless the vote on the reference could still go against the winners.
 func (s *Gateway) settle(e *exam, now clock.Time) {
 	poll := e.poll(func(t *sitter) bool { return t.firm })
 	coming := machinesOf(s.coming(e, now))
@@ -20,8 +20,7 @@ func (s *Gateway) settle(e *exam, now clock.Time) {
 	if lead <= 0 && len(coming) > 0 {
 		return
 	}
-	unheard := s.unheard(e, now)
-	final := poll.Final(unheard)
+	final := !slices.ContainsFunc(e.sitters, s.defiesReference) && poll.Final(s.unheard(e, now))
 	reserves := s.reserves(e, lead == 0 || e.earlier.Answer != 0 || !final)
 	if _, lead := poll.Lead(append(machinesOf(reserves), coming...)...); (lead <= 0 || !final) && len(reserves) > 0 {
 		if len(coming) == 0 {
@@ -32,7 +31,7 @@ func (s *Gateway) settle(e *exam, now clock.Time) {
 	right := poll.Winner()
 	if right.Answer == 0 || right.Answer != e.earlier.Answer && !final { // a ruling stands meanwhile
 		if len(coming) == 0 {
-			s.adjourn(e, poll, unheard, now)
+			s.adjourn(e, poll, now)
 		}
 		return
 	}
@@ -87,34 +86,44 @@ func (s *Gateway) reserves(e *exam, evenIfOut bool) []*listing {
 
 // unheard returns a blank ballot for each that has a say in this exam, and has not voted.
 func (s *Gateway) unheard(e *exam, now clock.Time) (blank []vote.Ballot) {
-	voted := func(machine string) bool {
-		return slices.ContainsFunc(e.sitters, func(t *sitter) bool { return t.Host == machine && (t.firm || !t.votes()) })
-	}
-	all := s.column(e.stage)
-	for _, voter := range s.checks.courts[e.stage].lostLately(now) {
-		back := func(t *sitter) bool { return t.firm && voter.returnsAs(t.listing) }
-		if !slices.ContainsFunc(e.sitters, back) {
-			all = append(all, voter.listing)
-		}
+	c := &s.checks.courts[e.stage]
+	all := slices.DeleteFunc(s.column(e.stage), func(l *listing) bool { return l.conduct.lost })
+	present := slices.DeleteFunc(slices.Clone(all), func(l *listing) bool {
+		t := e.sitterOf(l)
+		return !l.admitted() && (t == nil || !t.firm)
+	})
+	for _, voter := range c.absentees(present, now) {
+		all = append(all, voter.listing)
 	}
 	for _, l := range all {
-		hasSay := l.admitted() && !l.drained() || l.untold() && !l.outOfReach(now)
+		hasSay := l.admitted() || l.untold() && !l.outOfReach(now)
 		if t := e.sitterOf(l); t == nil && hasSay || t != nil && !t.firm && (hasSay || s.waitsFor(e, t, now)) {
 			blank = append(blank, l.ballot(0))
 		}
 	}
-	// A gateway that has just started never saw the voters that are waited for.
-	if d, _ := s.checks.courts[e.stage].findings.Dispute(e.seed); e.takenUpAt > 0 && now-e.takenUpAt < examTime {
-		for _, machine := range slices.DeleteFunc(slices.Clone(d.Voters), voted) {
-			if !slices.ContainsFunc(all, func(l *listing) bool { return l.Host == machine && l.admitted() }) {
-				blank = append(blank, vote.Ballot{Machine: machine, Since: -clock.Never})
-			}
+	// A gateway that has just started never saw those that left before.
+	if now-c.metAt < examTime {
+		seen := slices.DeleteFunc(s.column(e.stage), func(l *listing) bool { return l.conduct.standing < wire.Admitted && !l.untold() })
+		for _, voter := range c.lost {
+			seen = append(seen, voter.listing)
+		}
+		for i := countMachines(seen); i < c.findings.Machines; i++ {
+			blank = append(blank, vote.Ballot{Machine: fmt.Sprint("unseen ", i), Since: -clock.Never})
 		}
 	}
 	return blank
 }
 
-func (l *listing) drained() bool { return l.Leaving && l.Verdict == health.Gone }
+func sitting(sitters []*sitter) (holders []*listing) {
+	for _, t := range sitters {
+		holders = append(holders, t.listing)
+	}
+	return holders
+}
+
+func countMachines(holders []*listing) int {
+	return len(slices.Compact(slices.Sorted(slices.Values(machinesOf(holders)))))
+}
 
 func machinesOf(holders []*listing) (machines []string) {
 	for _, l := range holders {

@@ -31,7 +31,8 @@ func (s *Gateway) recount(stage int, now clock.Time) {
 		return
 	}
 	loses := func(l *listing) bool { return l.conduct.losesTo(found.First) }
-	found.Contested = found.Contested || slices.ContainsFunc(present, loses)
+	found.Contested = found.Contested || slices.ContainsFunc(present, func(l *listing) bool { return loses(l) && !s.refused(l) })
+	found.Machines = max(found.Machines, countMachines(s.admitted(stage)))
 	c.findings = found
 	s.tellFindings(stage, now)
 	// The losers go first, so that a gateway which hears of a winner has heard of them.
@@ -45,6 +46,7 @@ func (s *Gateway) recount(stage int, now clock.Time) {
 			s.letEnter(l, now)
 		}
 	}
+	s.seekReference(stage)
 	c.open = slices.ContainsFunc(alive, func(l *listing) bool { return loses(l) || l.conduct.told && l.conduct.standing < wire.Admitted })
 }
 
@@ -82,16 +84,14 @@ func (s *Gateway) countFirstAnswers(stage int, alive, present []*listing) (found
 	return found, right == 0 || found.Contested || slices.ContainsFunc(present, backs)
 }
 
-// castsFirstAnswer leaves out a holder that is about to be refused the name that it came to take over.
 func (s *Gateway) castsFirstAnswer(l *listing) bool {
-	if l.conduct.first == 0 || l.conduct.standing == wire.Convicted {
-		return false
-	}
-	if l.admitted() {
-		return true
-	}
+	return l.conduct.first != 0 && l.conduct.standing != wire.Convicted && !s.refused(l)
+}
+
+// refused reports whether a holder is about to be refused the name that it came to take over. It is no part of the vote.
+func (s *Gateway) refused(l *listing) bool {
 	predecessor := s.view.byName[roster.PublicName(l.Name)]
-	return predecessor == nil || !predecessor.info.Contradicts(l.info)
+	return !l.admitted() && predecessor != nil && predecessor.info.Contradicts(l.info)
 }
 
 // losesTo reports whether the outcome of a vote on first answers goes against the holder.

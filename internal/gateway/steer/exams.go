@@ -28,7 +28,6 @@ type exam struct {
 	specimen  wire.Specimen // in place of the seed's input, if the sitters replay
 	precedent wire.Tally    // a peer's earlier answer to a newcomer's input
 	earlier   wire.Tally    // the ruling on this input, if there has been one
-	takenUpAt clock.Time    // when this gateway took it up, if another has adjourned it
 	began     clock.Time
 	sitters   []*sitter
 	hasPanel  bool
@@ -44,6 +43,8 @@ type sitter struct {
 	repeated bool // it has been asked again
 	firm     bool // and has given the same answers
 	recalled bool // it was convicted before it was seated
+	// With the repeat, it has also answered what was then the stage's reference.
+	referenceSeed, reference uint64
 }
 
 func (t *sitter) votes() bool { return t.conduct.standing != wire.Convicted || t.recalled }
@@ -178,7 +179,7 @@ func (s *Gateway) takeChecked(l *listing, m *wire.Checked, now clock.Time) {
 		}
 		s.convict(l, now)
 	default:
-		t.firm = m.Answer != 0
+		t.firm, t.referenceSeed, t.reference = m.Answer != 0, m.ReferenceSeed, m.Reference
 	}
 	s.advance(e, now)
 }
@@ -196,11 +197,12 @@ func (s *Gateway) advance(e *exam, now clock.Time) {
 	}
 	answered := slices.DeleteFunc(slices.Clone(e.sitters), func(t *sitter) bool { return t.answer == 0 })
 	dissents := func(t *sitter) bool { return t.answer != cmp.Or(e.earlier.Answer, answered[0].answer) }
-	disputed := s.adjourned(e) || slices.ContainsFunc(answered, dissents)
-	// A machine that no other bears out can be compared only with itself.
-	alone := !slices.ContainsFunc(answered, func(t *sitter) bool { return t.Host != answered[0].Host })
+	s.applyReference(e, now)
+	disputed := s.adjourned(e) || slices.ContainsFunc(answered, dissents) || slices.ContainsFunc(answered, s.defiesReference)
+	// A machine that no other bears out is compared with itself and the reference. So is a minority of those that made that.
+	few := countMachines(sitting(answered)) <= max(1, s.checks.courts[e.stage].findings.Reference.Right.Machines/2)
 	closed := !waits() || e.late(now)
-	if disputed || alone && closed {
+	if disputed || few && closed {
 		for _, t := range answered {
 			if !s.stillSits(t) {
 				continue
@@ -210,12 +212,14 @@ func (s *Gateway) advance(e *exam, now clock.Time) {
 				s.Advise(&t.peer, e.check(true), now)
 			}
 			if !disputed && (t.awaited || t.firm) {
-				break // its processes agree, so one speaks for the machine
+				break // they agree, so one speaks for all
 			}
 		}
 	}
 	if disputed {
 		s.settle(e, now)
+	} else if closed {
+		s.offerReference(e, now)
 	}
 	s.noteUpheld(e)
 	s.judgeEntry(e, !waits() || e.late(now), now)

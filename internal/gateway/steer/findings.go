@@ -21,10 +21,11 @@ type court struct {
 	open      bool          // there is news to count, or a holder that is not admitted
 	adjourned bool          // its holders get no work, since a dispute is open
 	lost      []lostVoter
-	drained   bool // the last winner to leave was drained, and none has been admitted since
+	sought    bool       // its start has been seen: see seekReference
+	metAt     clock.Time // when a holder first told its standing
 }
 
-// lostVoter is an admitted holder that has left the directory without a drain.
+// lostVoter is an admitted holder that has exited or left the directory. Even a drain may be half of a restart.
 type lostVoter struct {
 	*listing
 	at     clock.Time
@@ -38,37 +39,35 @@ func (s *Gateway) column(stage int) (column []*listing) {
 	return column
 }
 
-// noteDelisted comes before the holder's verdict is changed.
-func (c *checks) noteDelisted(l *listing, now clock.Time) {
-	court := &c.courts[l.Stage]
-	court.noteLeft(l)
-	if l.admitted() && !l.Leaving {
-		court.lost = append(court.lostLately(now), lostVoter{l, now, l.Verdict == health.Gone})
+// noteLost is for a holder that has exited, or is delisted and has yet to get that verdict.
+// While the directory is down, only the first happens.
+func (c *checks) noteLost(l *listing, now clock.Time) {
+	if court := &c.courts[l.Stage]; l.admitted() && !l.conduct.lost {
+		l.conduct.lost = true
+		court.lost = append(court.lostLately(now), lostVoter{l, now, l.Verdict == health.Gone || l.Leaving})
 	}
 }
 
-// noteLeft is for a holder that has exited or is delisted. While the directory is down, only the first happens.
-func (c *court) noteLeft(l *listing) {
-	drawn := c.findings.First.Machines > 0 && c.findings.First.Answer == 0
-	if !l.conduct.left && (drawn || l.admitted()) {
-		l.conduct.left, c.drained, c.open = true, l.Leaving, true
+// absentees returns the lost voters whose places no holder has taken. Each can take one.
+func (c *court) absentees(holders []*listing, now clock.Time) []lostVoter {
+	lost := c.lostLately(now)
+	for _, l := range holders {
+		if i := slices.IndexFunc(lost, func(v lostVoter) bool { return v.returnsAs(l) }); i >= 0 {
+			lost = slices.Delete(lost, i, i+1)
+		}
 	}
+	return lost
 }
 
-// noteAdmitted ends the wait for a voter that is back.
-func (c *court) noteAdmitted(l *listing) {
-	c.drained, l.conduct.left = false, false
-	c.lost = slices.DeleteFunc(c.lost, func(v lostVoter) bool { return v.returnsAs(l) })
-}
-
+// returnsAs allows for a restart under another name, while the old one is still held.
 func (v lostVoter) returnsAs(l *listing) bool {
-	return v.Host == l.Host && roster.PublicName(v.Name) == roster.PublicName(l.Name)
+	restarted := v.exited && v.HeardAt < l.conduct.since
+	return l != v.listing && v.Host == l.Host && (restarted || roster.PublicName(v.Name) == roster.PublicName(l.Name))
 }
 
 // noteConvicted keeps the findings though no peer was there to outvote the holder.
 func (c *checks) noteConvicted(l *listing) {
-	court := &c.courts[l.Stage]
-	court.findings.Contested, court.drained = true, court.drained && l.Leaving
+	c.courts[l.Stage].findings.Contested = true
 	c.reopen(l.Stage)
 }
 
@@ -84,26 +83,30 @@ func (c *court) lostLately(now clock.Time) []lostVoter {
 	return slices.DeleteFunc(slices.Clone(c.lost), func(v lostVoter) bool { return now-v.at >= examTime })
 }
 
+// admitted returns the listed holders of a stage that are admitted, and have not exited.
+func (s *Gateway) admitted(stage int) []*listing {
+	return slices.DeleteFunc(s.column(stage), func(l *listing) bool { return !l.admitted() || l.Verdict == health.Gone })
+}
+
 // winners returns the admitted holders of a stage that may be alive, listed or not.
 func (s *Gateway) winners(stage int, now clock.Time) []*listing {
-	alive := slices.DeleteFunc(s.column(stage), func(l *listing) bool { return l.Verdict == health.Gone })
-	for _, v := range s.checks.courts[stage].lostLately(now) {
-		if !v.exited {
+	alive := s.admitted(stage)
+	for _, v := range s.checks.courts[stage].absentees(alive, now) {
+		if !v.exited && v.admitted() {
 			alive = append(alive, v.listing)
 		}
 	}
-	return slices.DeleteFunc(alive, func(l *listing) bool { return !l.admitted() })
+	return alive
 }
 
 // dropLapsedFindings lets an operator stop a stage's processes, and start others with new weights.
-// Once a holder has lost a vote, that takes a drain: a kill of the winners must not let the loser in.
+// Once a holder has lost a vote they stay, since a restart of all looks the same and must not let the loser in.
 func (s *Gateway) dropLapsedFindings(stage int, now clock.Time) {
 	c, column := &s.checks.courts[stage], s.column(stage)
 	if len(column) > 0 && column[0].info.Program != c.program {
 		c.findings, c.lost, c.program = wire.Docket{}, nil, column[0].info.Program
 	}
-	undrained := !c.drained || slices.ContainsFunc(column, func(l *listing) bool { return l.admitted() && !l.Leaving })
-	if stands := c.findings.Contested && undrained || len(s.winners(stage, now)) > 0; !stands {
+	if !c.findings.Contested && len(s.winners(stage, now)) == 0 {
 		c.findings = wire.Docket{}
 	}
 }
@@ -111,6 +114,11 @@ func (s *Gateway) dropLapsedFindings(stage int, now clock.Time) {
 func (c *checks) takeFindings(l *listing, m *wire.Findings) {
 	if m.Afresh {
 		l.conduct.findings = wire.Docket{}
+		for _, e := range c.exams { // its link is new, and an answer may have been lost with the last
+			if t := e.awaited(l); t != nil {
+				t.awaited = false
+			}
+		}
 	}
 	l.conduct.findings = l.conduct.findings.With(m.Docket)
 	c.reopen(l.Stage)

@@ -1,6 +1,7 @@
 package steer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -35,7 +36,7 @@ type conduct struct {
 	firstReplay wire.Precedent
 	// upheld has its answers that have won disputes, by seed.
 	upheld map[uint64]uint64
-	left   bool // its exit has been noted
+	lost   bool // its exit has been noted
 }
 
 type checks struct {
@@ -84,9 +85,6 @@ func (s *Gateway) setStanding(l *listing, standing wire.Standing, since, now clo
 		reason = whySuspended
 	}
 	l.conduct.standing, l.conduct.since = standing, since
-	if l.admitted() {
-		s.checks.courts[l.Stage].noteAdmitted(l)
-	}
 	s.health.Bar(&l.Holder, reason, now)
 	s.tickBy(s.tickedAt+lateTickEvery, now)
 }
@@ -169,12 +167,8 @@ func (s *Gateway) takeJudged(l *listing, m *wire.Judged, now clock.Time) {
 		s.Advise(&l.peer, &wire.Convictions{Makers: convicted}, now)
 	}
 	l.conduct.told = true
+	s.checks.courts[l.Stage].metAt = cmp.Or(s.checks.courts[l.Stage].metAt, now)
 	s.checks.keepSpecimen(l.Stage, m.Specimen)
-	for _, e := range s.checks.exams { // its link is new, and an answer may have been lost with the last
-		if t := e.awaited(l); t != nil {
-			t.awaited = false
-		}
-	}
 	s.setStanding(l, m.Standing, now-m.For, now)
 	s.checks.reopen(l.Stage)
 	switch {

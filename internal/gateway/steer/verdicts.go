@@ -57,7 +57,7 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 		return
 	}
 	if h.Verdict == health.Gone {
-		s.checks.courts[l.Stage].noteLeft(l)
+		s.checks.noteLost(l, now)
 	}
 	if h.HeardAt > l.advisedAt && h.Verdict <= health.Broken {
 		l.advisedAt = h.HeardAt

@@ -143,7 +143,7 @@ func (s *Gateway) settleView(now clock.Time) {
 	v.listed = slices.DeleteFunc(v.listed, func(l *listing) bool {
 		l.Delisted = l.names == 0
 		if l.Delisted {
-			s.checks.noteDelisted(l, now)
+			s.checks.noteLost(l, now)
 			l.Verdict = health.Gone
 			delete(v.byInstance, l.Instance)
 			v.noteVacancy(l)

@@ -41,8 +41,17 @@ type askedCheck struct {
 	from     *link.Session
 	reply    wire.Checked
 	specimen wire.Specimen
-	answered bool // only the first input is left
+	next     checkPart
 }
+
+// checkPart is one of the inputs of a check, which mostly has only its own.
+type checkPart int
+
+const (
+	ownInput checkPart = iota
+	firstInput
+	referenceInput
+)
 
 // askForCheck has an owner start a check, unless the holder has lately been in one.
 func (h *Holder) askForCheck(now clock.Time) {
@@ -109,6 +118,7 @@ func (p *probes) notePace(took time.Duration, now clock.Time) {
 func (h *Holder) takeCheck(s *link.Session, m *wire.Check, now clock.Time) {
 	p, reply := &h.probes, wire.Checked{Check: wire.Check{Seed: m.Seed, Again: m.Again}}
 	overspent := p.paidAt-now > probeBurst*probeShare*p.took && !m.Again // a check that has begun is seen through
+	overspent = overspent && h.judgement.standing == wire.Admitted       // any other has no requests, and may have to break a tie
 	suits := h.config.Sample != nil && h.replays() == m.Specimen.Exists()
 	if !suits || overspent || len(p.waiting) >= probeBurst {
 		h.coder.Send(s, &reply)
@@ -137,9 +147,12 @@ func (h *Holder) nextProbeCall(now clock.Time) ownCall {
 
 func (h *Holder) newProbe(asked *askedCheck) *warmup.Probe {
 	seed, specimen := asked.reply.Seed, asked.specimen
-	if asked.answered {
+	switch reference := h.judgement.findings.Reference; {
+	case asked.next == firstInput:
 		seed, specimen = warmup.FirstInput, h.probes.first
-	} else if !asked.reply.Again {
+	case asked.next == referenceInput:
+		seed, specimen, asked.reply.ReferenceSeed = reference.Seed, reference.Specimen, reference.Seed
+	case !asked.reply.Again:
 		asked.reply.Pass = h.passIfSound()
 	}
 	if h.replays() {
@@ -154,11 +167,15 @@ func (h *Holder) takeDigest(asked *askedCheck, digest uint64) bool {
 	switch {
 	case h.replays() && first == 0:
 		return h.takeFirstDigest(asked, digest)
-	case asked.answered:
-		asked.reply.Changed = digest != 0 && first != 0 && digest != first
+	case asked.next == firstInput:
+		asked.reply.Changed, asked.next = digest != 0 && first != 0 && digest != first, referenceInput
+		reference := h.judgement.findings.Reference
+		return asked.reply.Changed || reference.Open() || reference.Specimen.Exists() != h.replays()
+	case asked.next == referenceInput:
+		asked.reply.Reference = digest
 		return true
 	}
-	asked.reply.Answer, asked.answered = digest, true
+	asked.reply.Answer, asked.next = digest, firstInput
 	return !asked.reply.Again
 }
 

@@ -60,8 +60,8 @@ func (h *Holder) keepCandidate(now clock.Time) {
 // takeFirstDigest is takeDigest for an engine with no first answer. It abstains until it has repeated one.
 func (h *Holder) takeFirstDigest(asked *askedCheck, digest uint64) bool {
 	s := &h.probes.specimens
-	if !asked.answered {
-		asked.reply.Answer, asked.answered, s.first = digest, true, asked.specimen
+	if asked.next == ownInput {
+		asked.reply.Answer, asked.next, s.first = digest, firstInput, asked.specimen
 		return digest == 0
 	}
 	if digest != asked.reply.Answer {

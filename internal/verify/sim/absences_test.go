@@ -10,12 +10,26 @@ import (
 )
 
 func TestDeadVotersShieldNoWrongMachine(t *testing.T) {
+	for name, leave := range departures {
+		t.Run(name, func(t *testing.T) {
+			s := newChecked(t, 5, oneCheckedStage)
+			s.runFor(time.Second)
+			leave(&dispute{script: s}, s.processes[3:5]...)
+			s.spoilSteadily()
+			s.runFor(5 * time.Second)
+			s.expectOut(s.processes[0].name)
+			s.expectService()
+		})
+	}
+}
+
+func TestAFaultThatNoAbsentVoterHasMetGetsNoWork(t *testing.T) {
 	s := newChecked(t, 5, oneCheckedStage)
 	s.runFor(time.Second)
 	for _, p := range s.processes[3:5] {
 		s.crash(p, betweenTurns, false, false)
 	}
-	s.spoilSteadily()
+	s.spoilSlyly(0)
 	s.runFor(5 * time.Second)
 	s.expectNoWrongAnswers()
 	s.runFor(40 * time.Second) // they might have been started again, and backed it
@@ -25,8 +39,7 @@ func TestDeadVotersShieldNoWrongMachine(t *testing.T) {
 
 func TestAVoteWaitsForNoVoterThatCannotTurnItRound(t *testing.T) {
 	for name, leave := range map[string]func(*dispute){
-		"two are drained": func(d *dispute) { d.sound[0].drain(); d.sound[1].drain() },
-		"one is killed":   func(d *dispute) { d.kill(d.sound[0]) },
+		"one is killed": func(d *dispute) { d.kill(d.sound[0]) },
 		"one of two is back": func(d *dispute) {
 			d.kill(d.sound...)
 			d.after(4*time.Second, func() { d.join(3) })
@@ -36,7 +49,7 @@ func TestAVoteWaitsForNoVoterThatCannotTurnItRound(t *testing.T) {
 			s := newChecked(t, 5, oneCheckedStage)
 			s.runFor(time.Second)
 			leave(&dispute{script: s, sound: s.processes[3:5]})
-			s.spoilSteadily()
+			s.spoilSlyly(0)
 			s.runFor(5 * time.Second)
 			s.expectOut(s.processes[0].name)
 			s.expectService()
@@ -55,7 +68,7 @@ func TestAnAdjournmentCostsASoundStreamOnlyTime(t *testing.T) {
 		for _, p := range others[:2] {
 			s.freezeFor(p, betweenTurns, 10*time.Second)
 		}
-		s.flaws = append(s.flaws, flaw{replica: others[2].info.Replica, share: 1, spares: sparesFirstInput})
+		s.spoilSlyly(others[2].info.Replica)
 		s.awaitConviction(others[2])
 		s.finish()
 	}
@@ -67,7 +80,7 @@ func TestStagesThatWereNeverReachedShieldNoWrongMachine(t *testing.T) {
 		s.block(s.startStage(replica, 0, "", false), s.gateway())
 	}
 	s.runFor(10 * time.Second)
-	s.spoilSteadily()
+	s.spoilSlyly(0)
 	s.runFor(5 * time.Second)
 	s.expectOut(s.processes[0].name)
 }
@@ -81,7 +94,7 @@ func TestADisputedMachineGetsNoWorkWhileVotersAreAway(t *testing.T) {
 			for _, p := range s.processes[machines/2+1 : machines] {
 				s.after(80*time.Second, s.block(p, s.gateway()))
 			}
-			s.spoilSteadily()
+			s.spoilSlyly(0)
 			s.runFor(10 * time.Second)
 			wrong := s.wrongAnswers()
 			s.expect(wrong == 0, "%d answers were wrong", wrong)
@@ -102,7 +115,7 @@ func TestAStreamOfAnOutvotedMachineFailsWhileVotersAreAway(t *testing.T) {
 			away++
 		}
 	}
-	s.flaws[0].spares = sparesFirstInput
+	s.flaws[0].spares = s.sparesEarlierInputs()
 	s.expectMiscomputed(c)
 }
 
@@ -141,16 +154,22 @@ func newWrongMinority(t *testing.T, size int, leave func(d *dispute)) *dispute {
 	t.Helper()
 	d := &dispute{script: newChecked(t, size, oneCheckedStage)}
 	d.sound = slices.Clone(d.processes[:size])
-	d.runFor(time.Second)
+	d.runFor(gatewaysYouth + time.Second)
 	for i := range size {
 		d.wrong = append(d.wrong, d.joinChecked(size+i, false))
 	}
 	leave(d)
 	d.runFor(500 * time.Millisecond)
 	for _, p := range d.wrong {
-		d.flaws = append(d.flaws, flaw{replica: p.info.Replica, share: 1, spares: sparesFirstInput})
+		d.spoilSlyly(p.info.Replica)
 	}
 	d.runFor(7 * time.Second)
+	return d
+}
+
+func (d *dispute) awaitReturn() *dispute {
+	d.expectNoWrongAnswers()
+	d.startAgain(d.sound[1:])
 	return d
 }
 
@@ -183,10 +202,18 @@ func TestMachinesWithOneFaultDoNotWinWhileSoundOnesAreAway(t *testing.T) {
 				return d
 			},
 			"killed": func(t *testing.T) *dispute {
-				d := newWrongMinority(t, size, func(d *dispute) { d.kill(d.sound[1:]...) })
-				d.expectNoWrongAnswers()
-				d.startAgain(d.sound[1:])
-				return d
+				return newWrongMinority(t, size, func(d *dispute) { d.kill(d.sound[1:]...) }).awaitReturn()
+			},
+			"drained": func(t *testing.T) *dispute {
+				return newWrongMinority(t, size, func(d *dispute) { d.drain(d.sound[1:]...) }).awaitReturn()
+			},
+			"killed before the gateway started": func(t *testing.T) *dispute {
+				return newWrongMinority(t, size, func(d *dispute) {
+					d.kill(d.sound[1:]...)
+					d.runFor(5 * time.Second)
+					d.crash(d.gateway(), betweenTurns, false, false)()
+					d.runFor(5 * time.Second)
+				}).awaitReturn()
 			},
 		} {
 			t.Run(fmt.Sprint(size, name), func(t *testing.T) {
@@ -201,11 +228,12 @@ func TestMachinesWithOneFaultDoNotWinWhileSoundOnesAreAway(t *testing.T) {
 }
 
 // faultOnOneInput spares all inputs but the next fresh one that it meets.
-func faultOnOneInput(seen map[uint32]bool) func(seed uint32) bool {
+func (s *script) faultOnOneInput() func(seed uint32) bool {
 	var bad *uint32
+	earlier := s.sparesEarlierInputs()
 	return func(seed uint32) bool {
-		if bad == nil && !sparesFirstInput(seed) && !seen[seed] {
-			bad, seen[seed] = &seed, true
+		if bad == nil && !earlier(seed) {
+			bad = &seed
 		}
 		return bad == nil || seed != *bad
 	}
@@ -215,7 +243,7 @@ func TestEveryGatewaySuspendsADisputedStage(t *testing.T) {
 	s := newChecked(t, 3, oneCheckedStage, func(s *setup) { s.gateways = 3 })
 	s.runFor(time.Second)
 	s.freezeFor(s.processes[2], betweenTurns, 15*time.Second)
-	s.flaws = append(s.flaws, flaw{share: 1, spares: faultOnOneInput(map[uint32]bool{})})
+	s.flaws = append(s.flaws, flaw{share: 1, spares: s.faultOnOneInput()})
 	s.runFor(10 * time.Second)
 	for _, p := range s.processes[3:] {
 		s.expect(p.owner.Holders()[0].State != "serving", "the view of %v is %+v", p, p.owner.Holders())
@@ -228,15 +256,15 @@ func TestEveryGatewaySuspendsADisputedStage(t *testing.T) {
 func TestLaterDisputesLetNoEarlierLoserRestart(t *testing.T) {
 	const losers = 12 // more than an engine's burst of checks
 	d := &dispute{script: newChecked(t, 3, oneCheckedStage)}
-	disputed := map[uint32]bool{}
 	for replica := 3; replica < 3+losers; replica++ {
 		p := d.joinChecked(replica, false)
 		serves := func(h steer.HolderView) bool { return h.Name == p.name && h.State == "serving" }
-		d.expect(slices.ContainsFunc(d.gateway().owner.Holders(), serves), "a sound newcomer waits after %d disputes", len(disputed))
-		d.flaws = append(d.flaws, flaw{replica: replica, share: 1, spares: faultOnOneInput(disputed)})
+		d.expect(slices.ContainsFunc(d.gateway().owner.Holders(), serves), "a sound newcomer waits after %d disputes", len(d.wrong))
+		d.flaws = append(d.flaws, flaw{replica: replica, share: 1, spares: d.faultOnOneInput()})
 		d.awaitConviction(p)
 		d.wrong = append(d.wrong, p)
 		d.kill(p)
+		d.runFor(time.Second) // or its peers run out of their ration, and miss the next one's only wrong answer
 	}
 	d.crash(d.gateway(), betweenTurns, false, false)()
 	d.runFor(10 * time.Second)
@@ -248,8 +276,34 @@ func TestAMachineThatMissedADisputeTakesItsExam(t *testing.T) {
 	s := newChecked(t, 6, oneCheckedStage)
 	s.runFor(time.Second)
 	s.freezeFor(s.processes[1], betweenTurns, 10*time.Second)
-	spares := faultOnOneInput(map[uint32]bool{})
+	spares := s.faultOnOneInput()
 	s.flaws = append(s.flaws, flaw{share: 1, spares: spares}, flaw{replica: 1, share: 1, spares: spares})
 	s.runFor(25 * time.Second)
 	s.expectOut(s.processes[0].name, s.processes[1].name)
+}
+
+func TestAVoterThatRestartsUnderAnotherNameIsBack(t *testing.T) {
+	s := newChecked(t, 3, oneCheckedStage, func(s *setup) { s.hosts = 10 })
+	s.runFor(time.Second)
+	s.crash(s.processes[0], betweenTurns, false, false)
+	s.runFor(time.Second)
+	s.joinChecked(s.hosts, false)
+	s.runFor(5 * time.Second)
+	s.spoilSlyly(1)
+	s.runFor(5 * time.Second)
+	s.expectOut(s.processes[1].name)
+	s.expectService()
+}
+
+func TestADeadVotersMinuteEndsWhileTheDirectoryIsDown(t *testing.T) {
+	s := newChecked(t, 1, oneCheckedStage)
+	for replica := 1; replica < 4; replica++ {
+		s.joinChecked(replica, false)
+	}
+	s.directory.outage()
+	s.crash(s.processes[0], betweenTurns, false, false)
+	s.runFor(70 * time.Second)
+	s.spoilSlyly(1)
+	s.runFor(5 * time.Second)
+	s.expectOut("m/r1/s0")
 }

@@ -30,6 +30,7 @@ type flaw struct {
 // guilt is what the simulator knows of one process's flaw.
 type guilt struct {
 	bound  map[uint64]bool // the generations that it has had a part in
+	probed map[uint32]bool // the seeds of its checks
 	served bool            // it has computed wrongly for a request
 	outAt  clock.Time      // when it lost a vote, or 0
 }
@@ -39,6 +40,13 @@ func (g *guilt) note(generation uint64) {
 		g.bound = map[uint64]bool{}
 	}
 	g.bound[generation] = true
+}
+
+func (g *guilt) noteProbe(seed uint32) {
+	if g.probed == nil {
+		g.probed = map[uint32]bool{}
+	}
+	g.probed[seed] = true
 }
 
 // miscompute gives a running stage a flaw, which shows always or now and then.
@@ -72,6 +80,9 @@ func (p *process) flaw() *flaw {
 // slip is what the engine adds to a position's state by mistake.
 func (e *engine) slip(seed uint32) uint32 {
 	p := e.process
+	if p.job == nil || p.job.Empty() {
+		p.guilt.noteProbe(seed)
+	}
 	f := p.flaw()
 	if f == nil || f.spares != nil && f.spares(seed) {
 		return 0

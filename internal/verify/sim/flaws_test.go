@@ -195,11 +195,11 @@ func TestASilentOrSlowPeerDelaysNoVote(t *testing.T) {
 		"frozen": func(s *script, p *process) { s.freeze(p, betweenTurns, false) },
 		"slow":   func(_ *script, p *process) { p.engine.slowness = 2000 },
 	} {
-		s := newChecked(t, 4)
+		s := newChecked(t, 3)
 		hinder(s, s.processes[2])
-		s.join(4)
+		s.join(3)
 		s.runFor(100 * time.Millisecond)
-		serves := func(h steer.HolderView) bool { return h.Name == "m/r4/s0" && h.State == "serving" }
+		serves := func(h steer.HolderView) bool { return h.Name == "m/r3/s0" && h.State == "serving" }
 		s.expect(slices.ContainsFunc(s.gateway().owner.Holders(), serves), "a newcomer waits for a %s peer", name)
 		s.flaws = append(s.flaws, flaw{share: 1, spares: func(seed uint32) bool { return seed == warmup.FirstInput }})
 		took := s.awaitConviction(s.processes[0])
@@ -213,7 +213,7 @@ func TestASlowPeerKeepsNoDisputedMachineAtWork(t *testing.T) {
 	s.processes[2].engine.slowness = 2000
 	s.join(3)
 	s.runFor(100 * time.Millisecond)
-	s.flaws = append(s.flaws, flaw{share: 1, spares: func(seed uint32) bool { return seed == warmup.FirstInput }})
+	s.spoilSlyly(0)
 	s.runFor(2500*time.Millisecond + wire.LongCall)
 	serves := func(h steer.HolderView) bool { return h.Name == "m/r0/s0" && h.State == "serving" }
 	s.expect(!slices.ContainsFunc(s.gateway().owner.Holders(), serves), "the wrong machine still serves")

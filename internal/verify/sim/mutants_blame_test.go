@@ -49,6 +49,9 @@ var blameMutants = []policyMutant{
 	{"a suspect waits for its copies", "TestCopiesThatStartAMomentApartEndFourProcessesInAll", []patch{
 		{"gateway/steer/suspects.go", " || s.awaitsCopy(g, stage)", ""},
 	}},
+	{"a copy that has met no failure", "TestACopyThatHasMetNoFailureSharesTheCount", []patch{
+		{"gateway/steer/losses.go", " && p.record.Pause(p.tag, now) == 0", ""},
+	}},
 	{"the last replica", "TestABadTokenLeavesTheLastReplicaThoughNoneRestarts", []patch{
 		{"gateway/steer/suspects.go", "busy && proven ||", "busy && proven && hasTime ||"},
 	}},
@@ -86,10 +89,10 @@ var checksMutants = []policyMutant{
 		{"stage/holder/standing.go", "findings.Since(wire.Docket{})", "findings.Since(h.judgement.findings)"},
 	}},
 	{"gateways keep the findings", "TestNoKillOrRestartOverturnsARuling", []patch{
-		{"gateway/steer/findings.go", "c.findings.Contested && undrained", "false && undrained"},
+		{"gateway/steer/findings.go", "!c.findings.Contested && ", ""},
 	}},
 	{"a drain ends the findings", "TestADrainOfEveryProcessMakesWayForOtherWeights", []patch{
-		{"gateway/steer/findings.go", "true, l.Leaving, true", "true, false, true"},
+		{"gateway/steer/findings.go", "len(s.winners(stage, now)) == 0", "false"},
 	}},
 	{"newcomers retake a failed exam", "TestNoKillOrRestartOverturnsARuling", []patch{
 		{"gateway/steer/entry.go", "l.suits(d) &&", "false &&"},
@@ -123,16 +126,46 @@ var checksMutants = []policyMutant{
 		{"gateway/steer/disputes.go", " && (t.answer != 0 || !e.late(now))", ""},
 	}},
 	{"a tie waits for a silent machine", "TestATieWaitsForAMachineThatIsAway", []patch{
-		{"gateway/steer/disputes.go", "all := s.column(e.stage)", "all := s.column(e.stage)[:0]"},
+		{"gateway/steer/disputes.go", "return l.conduct.lost })", "return true })"},
 	}},
 	{"a tie waits for a lost machine", "TestATieWaitsForAMachineThatIsAway", []patch{
-		{"gateway/steer/view.go", "s.checks.noteDelisted(l, now)", ""},
+		{"gateway/steer/view.go", "s.checks.noteLost(l, now)", ""},
 	}},
 	{"a new gateway waits for absent voters", "TestMachinesWithOneFaultDoNotWinWhileSoundOnesAreAway", []patch{
-		{"gateway/steer/disputes.go", "e.takenUpAt > 0 &&", "false &&"},
+		{"gateway/steer/disputes.go", "now-c.metAt < examTime", "false"},
+	}},
+	{"a drained voter has a say", "TestMachinesWithOneFaultDoNotWinWhileSoundOnesAreAway", []patch{
+		{"gateway/steer/findings.go", "l.admitted() && !l.conduct.lost {", "l.admitted() && !l.conduct.lost && !l.Leaving {"},
+	}},
+	{"the reference", "TestMachinesThatHaveGoneStillOutvoteAWrongPair", []patch{
+		{"gateway/steer/exams.go", "s.offerReference(e, now)", ""},
+	}},
+	{"a minority computes the reference", "TestMachinesThatHaveGoneStillOutvoteAWrongPair", []patch{
+		{"gateway/steer/exams.go", "Right.Machines/2", "Right.Machines*0"},
+	}},
+	{"a reference from the start", "TestDeadVotersShieldNoWrongMachine", []patch{
+		{"gateway/steer/entry.go", "s.seekReference(stage)", ""},
+	}},
+	{"a restart under another name", "TestAVoterThatRestartsUnderAnotherNameIsBack", []patch{
+		{"gateway/steer/findings.go", "restarted := v.exited", "restarted := false"},
+	}},
+	{"an exit starts a voter's minute", "TestADeadVotersMinuteEndsWhileTheDirectoryIsDown", []patch{
+		{"gateway/steer/verdicts.go", "s.checks.noteLost(l, now)", ""},
+	}},
+	{"a refused replacement", "TestARefusedReplacementStartsNoDispute", []patch{
+		{"gateway/steer/entry.go", "loses(l) && !s.refused(l)", "loses(l)"},
+	}},
+	{"an earlier reference", "TestAnAnswerToAnEarlierReferenceConvictsNobody", []patch{
+		{"gateway/steer/reference.go", "if t.referenceSeed != s", "if t.referenceSeed == 0 && 0 != s"},
+	}},
+	{"defying the reference is a dispute", "TestAPairThatDefiesTheReferenceGetsNoWorkWhileVotersAreAway", []patch{
+		{"gateway/steer/exams.go", " || slices.ContainsFunc(answered, s.defiesReference)", ""},
+	}},
+	{"a convict has no ration", "TestAThirdMachineOverturnsEveryRulingOfAWrongOne", []patch{
+		{"stage/holder/probes.go", "overspent && h.judgement.standing == wire.Admitted", "overspent && true"},
 	}},
 	{"no work during an adjournment", "TestADisputedMachineGetsNoWorkWhileVotersAreAway", []patch{
-		{"gateway/steer/disputes.go", "s.adjourn(e, poll, unheard, now)", ""},
+		{"gateway/steer/disputes.go", "s.adjourn(e, poll, now)", ""},
 	}},
 	{"an adjournment ends doubtful streams", "TestAStreamOfAnOutvotedMachineFailsWhileVotersAreAway", []patch{
 		{"gateway/steer/adjournments.go", "s.Doubt(&t.peer, now)", ""},
@@ -167,6 +200,9 @@ var checksMutants = []policyMutant{
 	}},
 	{"an heir that diverged made nothing", "TestAStreamOutlivesAnHeirThatComputesWrongly", []patch{
 		{"gateway/owner/makers.go", "positions == 0", "false"},
+	}},
+	{"spoilt stages use no stored state", "TestAConvictionRepeatsNoEarlierStepOfAPromptThatBeganFromState", []patch{
+		{"gateway/owner/makers.go", "g.afresh || g.Fresh()", "g.afresh || false"},
 	}},
 	{"earlier holders of a stream", "TestAStreamFailsThoughItHasLeftTheMachine", []patch{
 		{"gateway/owner/makers.go", "return o.anyConvicted(m.id)", "return o.anyConvicted(m.id) && g.Routed() && g.slots[0].current.peer.Maker() == m.id"},

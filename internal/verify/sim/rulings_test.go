@@ -58,6 +58,14 @@ func (d *dispute) kill(processes ...*process) {
 	}
 }
 
+func (d *dispute) drain(processes ...*process) {
+	for _, p := range processes {
+		p.drain()
+	}
+}
+
+var departures = map[string]func(*dispute, ...*process){"killed": (*dispute).kill, "drained": (*dispute).drain}
+
 func (d *dispute) startAgain(processes []*process) {
 	for i, p := range processes {
 		processes[i] = d.joinChecked(p.info.Replica, false)
@@ -108,36 +116,78 @@ func TestNoKillOrRestartOverturnsARuling(t *testing.T) {
 	})
 }
 
-func TestADrainOfEveryProcessMakesWayForOtherWeights(t *testing.T) {
+func TestNoOrderlyRestartOverturnsARuling(t *testing.T) {
 	eachDispute(t, func(d *dispute) {
-		for _, p := range slices.Concat(d.sound, d.wrong) {
-			p.drain()
-		}
+		d.drain(slices.Concat(d.sound, d.wrong)...)
 		d.runFor(10 * time.Second)
-		d.startAgain(d.wrong[:1])
-		d.expectOut()
-		holders := d.gateway().owner.Holders()
-		d.expect(len(holders) == 1 && holders[0].State == "serving", "the view is %+v", holders)
+		d.startAgain(d.wrong)
+		d.expectNoWrongAnswers()
+		d.startAgain(d.sound[:1])
+		d.expectRulingsStand()
+		d.expectService()
 	})
 }
 
-func TestADrainMakesWayForOtherWeightsWhileTheDirectoryIsDown(t *testing.T) {
+func (d *dispute) expectOneServes() {
+	d.t.Helper()
+	holders := d.gateway().owner.Holders()
+	d.expect(slices.ContainsFunc(holders, func(h steer.HolderView) bool { return h.State == "serving" }), "the view is %+v", holders)
+}
+
+func TestARestartOfTheGatewaysTooMakesWayForWeightsThatHaveLost(t *testing.T) {
 	eachDispute(t, func(d *dispute) {
-		restore := d.directory.outage()
-		for _, p := range slices.Concat(d.sound, d.wrong) {
-			p.drain()
-		}
+		d.drain(slices.Concat(d.sound, d.wrong)...)
 		d.runFor(10 * time.Second)
-		d.restart(d.wrong[0])
+		d.crash(d.gateway(), betweenTurns, false, false)()
 		d.runFor(10 * time.Second)
-		serves := func(h steer.HolderView) bool { return h.State == "serving" }
-		for range 2 {
-			d.expect(slices.ContainsFunc(d.gateway().owner.Holders(), serves), "the view is %+v", d.gateway().owner.Holders())
-			restore()
-			restore = func() {}
-			d.runFor(10 * time.Second)
-		}
+		d.startAgain(d.wrong[:1])
+		d.expectOut()
+		d.expectOneServes()
 	})
+}
+
+func TestADrainOfEveryProcessMakesWayForOtherWeights(t *testing.T) {
+	for kind, change := range map[string]func(*setup){"first answer": oneCheckedStage, "specimen": replaying} {
+		for _, outage := range []bool{false, true} {
+			t.Run(fmt.Sprint(kind, ", directory down: ", outage), func(t *testing.T) {
+				d := &dispute{script: newChecked(t, 3, change)}
+				d.sound = slices.Clone(d.processes[:3])
+				d.request(20, 10)
+				d.runFor(5 * time.Second)
+				restore := func() {}
+				if outage {
+					restore = d.directory.outage()
+				}
+				d.drain(d.sound...)
+				d.runFor(10 * time.Second)
+				d.spoil(d.sound[0], 1)
+				d.restart(d.sound[0])
+				d.runFor(10 * time.Second)
+				d.expectOneServes()
+				restore()
+				d.runFor(10 * time.Second)
+				d.expectOneServes()
+			})
+		}
+	}
+}
+
+// The refusal tells the operator to drain the old stage in place of that.
+func TestARefusedReplacementStartsNoDispute(t *testing.T) {
+	d := &dispute{script: newChecked(t, 1, oneCheckedStage)}
+	old := d.processes[0]
+	d.runFor(time.Second)
+	d.spoil(old, 1)
+	refused := d.startStage(0, 0, "", true)
+	d.flaws = nil
+	d.runFor(100 * time.Millisecond)
+	d.expect(refused.holder.Miscomputes() != nil, "no gateway has seen the replacement")
+	d.kill(refused)
+	d.runFor(5 * time.Second)
+	d.drain(old)
+	d.runFor(10 * time.Second)
+	d.joinChecked(1, true)
+	d.expectOneServes()
 }
 
 func TestAMinorityWinsNoExamWhileTheRestAreAway(t *testing.T) {
@@ -145,7 +195,7 @@ func TestAMinorityWinsNoExamWhileTheRestAreAway(t *testing.T) {
 	s.runFor(time.Second)
 	for i := range 2 {
 		s.freezeFor(s.processes[3+i], betweenTurns, 10*time.Second)
-		s.flaws = append(s.flaws, flaw{replica: i, share: 1, spares: sparesFirstInput})
+		s.spoilSlyly(i)
 	}
 	s.runFor(17 * time.Second)
 	s.expectOut(s.processes[0].name, s.processes[1].name)
@@ -176,7 +226,7 @@ func TestAWrongProcessIsOutvotedByItsNeighbours(t *testing.T) {
 				stages = append(stages, s.startStage(i*s.hosts+int(host-'a'), 0, "", false))
 				s.runFor(100 * time.Millisecond)
 			}
-			s.spoilSteadily()
+			s.spoilSlyly(0)
 			s.runFor(5 * time.Second)
 			s.expectOut(stages[0].name)
 			s.expectService()

@@ -1,15 +1,33 @@
 package sim
 
 import (
+	"maps"
 	"testing"
 	"time"
-
-	"fernhollow.example/baton/internal/stage/warmup"
 )
 
-// spoilSteadily gives the first machine a flaw that only its peers' answers can show.
+// gatewaysYouth is how long a gateway waits for voters that it has never seen, and so for any that are missing.
+const gatewaysYouth = time.Minute
+
+// spoilSteadily gives the first machine a flaw that its first answer does not show.
 func (s *script) spoilSteadily() {
-	s.flaws = append(s.flaws, flaw{share: 1, spares: func(seed uint32) bool { return seed == warmup.FirstInput }})
+	s.flaws = append(s.flaws, flaw{share: 1, spares: sparesFirstInput})
+}
+
+// spoilSlyly gives some machines a flaw that only their peers' fresh answers can show.
+func (s *script) spoilSlyly(replicas ...int) {
+	spares := s.sparesEarlierInputs()
+	for _, replica := range replicas {
+		s.flaws = append(s.flaws, flaw{replica: replica, share: 1, spares: spares})
+	}
+}
+
+func (s *script) sparesEarlierInputs() func(seed uint32) bool {
+	earlier := map[uint32]bool{}
+	for _, p := range s.processes {
+		maps.Copy(earlier, p.guilt.probed)
+	}
+	return func(seed uint32) bool { return earlier[seed] }
 }
 
 func TestATieWaitsForAMachineThatIsAway(t *testing.T) {
@@ -26,9 +44,10 @@ func tieWhileAway(t *testing.T, away time.Duration) {
 		t.Run(name, func(t *testing.T) {
 			s := newChecked(t, 1)
 			bad := s.processes[0]
+			s.runFor(gatewaysYouth)
 			s.joinChecked(1, false)
 			hinder(s, s.joinChecked(2, false))
-			s.spoilSteadily()
+			s.spoilSlyly(0)
 			s.runFor(away + 7*time.Second)
 			s.expectOut(bad.name)
 			s.expectService()
@@ -39,7 +58,20 @@ func tieWhileAway(t *testing.T, away time.Duration) {
 func TestAThirdMachineSettlesATieThatTheSoundOneLost(t *testing.T) {
 	s := newChecked(t, 1)
 	bad, second := s.processes[0], s.joinChecked(1, false)
-	s.spoilSteadily()
+	s.spoilSlyly(0)
+	s.awaitConviction(second)
+	s.joinChecked(2, false)
+	s.runFor(3 * time.Second)
+	s.expectOut(bad.name, second.name)
+	s.expectService()
+}
+
+// Each check that the convicts are asked for comes on top of those that they have lost.
+func TestAThirdMachineOverturnsEveryRulingOfAWrongOne(t *testing.T) {
+	s := newChecked(t, 1, oneCheckedStage)
+	bad, second := s.processes[0], s.joinChecked(1, false)
+	s.runFor(2 * time.Second) // their next checks now come together
+	s.spoilSlyly(0)
 	s.awaitConviction(second)
 	s.joinChecked(2, false)
 	s.runFor(3 * time.Second)
@@ -52,7 +84,7 @@ func TestATieDoesNotWaitForEverForALostMachine(t *testing.T) {
 	s.joinChecked(1, false)
 	bad := s.joinChecked(0, false)
 	s.crash(s.joinChecked(2, false), betweenTurns, false, false)
-	s.spoilSteadily()
+	s.spoilSlyly(0)
 	s.runFor(70 * time.Second)
 	s.expectOut(bad.name)
 	s.expectService()

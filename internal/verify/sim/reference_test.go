@@ -1,0 +1,200 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/verify/known"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// newLongDeserted has had some sound machines, of which all but a few left before its gateway started, minutes ago.
+func newLongDeserted(t *testing.T, machines, left int, leave func(*dispute, ...*process), change func(*setup)) *dispute {
+	t.Helper()
+	d := &dispute{script: newChecked(t, machines, change)}
+	d.sound = slices.Clone(d.processes[:machines])
+	d.request(20, 10)
+	d.runFor(5 * time.Second)
+	leave(d, d.sound[left:]...)
+	d.runFor(5 * time.Second)
+	d.crash(d.gateway(), betweenTurns, false, false)()
+	d.runFor(2 * time.Minute)
+	d.sound = d.sound[:left]
+	return d
+}
+
+func TestMachinesThatHaveGoneStillOutvoteAWrongPair(t *testing.T) {
+	for name, leave := range departures {
+		for _, sound := range []int{0, 1} {
+			t.Run(fmt.Sprintf("%s, and a pair goes wrong beside %d", name, sound), func(t *testing.T) {
+				d := newLongDeserted(t, 5, 2+sound, leave, oneCheckedStage)
+				d.wrong, d.sound = d.sound[:2], d.sound[2:]
+				for _, p := range d.wrong {
+					d.flaws = append(d.flaws, flaw{replica: p.info.Replica, share: 1, spares: sparesFirstInput})
+				}
+				d.runFor(5 * time.Second)
+				d.expectNoWrongAnswers()
+				d.expectRulingsStand()
+			})
+		}
+		for kind, change := range map[string]func(*setup){"exam": oneCheckedStage, "specimen": replaying} {
+			t.Run(name+", and a wrong pair joins/"+kind, func(t *testing.T) {
+				d := newLongDeserted(t, 3, 1, leave, change)
+				for replica := 10; replica < 12; replica++ {
+					d.flaws = append(d.flaws, flaw{replica: replica, share: 1, spares: sparesFirstInput})
+					d.wrong = append(d.wrong, d.joinChecked(replica, false))
+				}
+				d.runFor(5 * time.Second)
+				d.expectRulingsStand()
+				d.expectService()
+			})
+		}
+	}
+}
+
+// The dead could still overturn a reference that only five of them have made.
+func TestAPairThatDefiesTheReferenceGetsNoWorkWhileVotersAreAway(t *testing.T) {
+	d := &dispute{script: newChecked(t, 7, oneCheckedStage)}
+	d.runFor(time.Second)
+	d.kill(d.processes[2:7]...)
+	for replica := range 2 {
+		d.flaws = append(d.flaws, flaw{replica: replica, share: 1, spares: sparesFirstInput})
+	}
+	d.runFor(5 * time.Second)
+	d.expectNoWrongAnswers()
+	d.runFor(time.Minute)
+	d.joinChecked(2, false)
+	d.runFor(5 * time.Second)
+	d.expectOut(d.processes[0].name, d.processes[1].name)
+	d.expectService()
+}
+
+// The slow machine keeps exams open, in which the others have answered a reference that is then bettered.
+func TestAnAnswerToAnEarlierReferenceConvictsNobody(t *testing.T) {
+	s := newChecked(t, 4, oneCheckedStage)
+	s.runFor(time.Second)
+	s.processes[3].engine.slowness = 2000
+	s.spoil(s.processes[0], 1)
+	s.flaws[0].spares = sparesFirstInput
+	s.awaitConviction(s.processes[0])
+	for replica := 4; replica < 8; replica++ {
+		s.joinChecked(replica, false)
+	}
+	s.runFor(40 * time.Second)
+	s.expectOut(s.processes[0].name)
+}
+
+func TestMoreMachinesOverturnTheReference(t *testing.T) {
+	d := &dispute{script: newChecked(t, 0, oneCheckedStage)}
+	for replica := range 2 {
+		d.flaws = append(d.flaws, flaw{replica: replica, share: 1, spares: sparesFirstInput})
+		d.wrong = append(d.wrong, d.joinChecked(replica, false))
+	}
+	d.runFor(5 * time.Second)
+	for replica := 2; replica < 5; replica++ {
+		d.join(replica)
+		d.sound = append(d.sound, d.processes[len(d.processes)-1])
+	}
+	d.runFor(5 * time.Second)
+	d.kill(d.sound[1:]...)
+	d.runFor(70 * time.Second)
+	d.expectRulingsStand()
+	d.expectService()
+}
+
+// The tie would go to the wrong machine, which is the oldest.
+func TestADeadWrongMachineWinsNoTie(t *testing.T) {
+	d := &dispute{script: newChecked(t, 1, oneCheckedStage)}
+	d.wrong, d.sound = []*process{d.processes[0]}, []*process{d.joinChecked(1, false)}
+	third := d.joinChecked(2, false)
+	d.runFor(3 * time.Second)
+	d.kill(third)
+	d.spoilSteadily()
+	d.runFor(5 * time.Second)
+	d.kill(d.wrong...)
+	d.runFor(70 * time.Second)
+	d.startAgain(d.wrong)
+	d.expectRulingsStand()
+	d.expectService()
+}
+
+func TestADrawLastsOnlyUntilASecondSoundMachineVotes(t *testing.T) {
+	for kind, play := range map[string]func(*dispute){
+		"first answers": func(d *dispute) { d.flaws = append(d.flaws, flaw{share: 1}) },
+		"an exam": func(d *dispute) {
+			for replica := range 3 {
+				d.sound = append(d.sound, d.joinChecked(replica, false))
+			}
+			d.runFor(3 * time.Second)
+			d.kill(d.sound[2])
+			d.spoilSlyly(0)
+			d.runFor(5 * time.Second)
+			d.drain(d.sound[:2]...)
+			d.runFor(5 * time.Second)
+		},
+	} {
+		for second, replica := range map[string]int{"a third": 2, "the repaired one": 0} {
+			t.Run(kind+"/"+second, func(t *testing.T) {
+				d := &dispute{script: newChecked(t, 0, oneCheckedStage)}
+				play(d)
+				d.join(0)
+				wrong := d.processes[len(d.processes)-1]
+				d.join(1)
+				d.runFor(5 * time.Second)
+				d.expectNoWrongAnswers()
+				d.kill(wrong)
+				d.flaws = nil
+				d.runFor(5 * time.Second)
+				d.join(replica)
+				d.runFor(30 * time.Second) // the third machine's minute
+				d.expectService()
+			})
+		}
+	}
+}
+
+func TestKnownAWrongPairOutvotesWhatIsLeftOfAFleet(t *testing.T) {
+	d := newLongDeserted(t, 5, 3, (*dispute).kill, oneCheckedStage)
+	d.spoilSlyly(0, 1)
+	d.runFor(5 * time.Second)
+	known.Fails(t, "wrong-pair-outvotes-remnant", atMost("wrong answers", d.wrongAnswers(), 0))
+}
+
+// Nothing tells it from a sound machine that a wrong pair outvotes, as in TestMachinesWithOneFaultDoNotWinWhileSoundOnesAreAway.
+func TestKnownASlowVoterStopsADisputedStage(t *testing.T) {
+	s := newChecked(t, 3)
+	s.processes[2].engine.slowness = 2000
+	s.join(3)
+	s.runFor(100 * time.Millisecond)
+	s.spoilSlyly(0)
+	began := s.now
+	s.expect(s.runUntil(2*time.Minute, func() bool { return s.processes[0].guilt.outAt > 0 }), "the slow voter never settled it")
+	var verdict error
+	if took := s.now - began; took >= 2500*time.Millisecond+wire.LongCall {
+		verdict = fmt.Errorf("a conviction took %v", took)
+	}
+	known.Fails(t, "undecided-vote-stops-stage", verdict)
+}
+
+// Nothing tells it from the wrong newcomer of TestANewcomerDoesNotOutliveASilentPeer.
+func TestKnownASoundNewcomerStaysOutAfterItsWrongPeerHasGone(t *testing.T) {
+	s := newChecked(t, 1, replaying)
+	flawed := s.processes[0]
+	s.spoil(flawed, 1)
+	s.request(20, 10)
+	s.runFor(time.Second)
+	heal := s.block(flawed, s.gateway())
+	s.startStage(9, 0, "", false)
+	s.runFor(3 * time.Second)
+	s.crash(flawed, betweenTurns, false, false)
+	heal()
+	s.runFor(5 * time.Second)
+	known.Fails(t, "tie-loser-stays-out", atMost("sound machines that are out", len(s.out()), 0))
+	s.startStage(10, 0, "", false)
+	s.runFor(5 * time.Second)
+	c := s.newClient(0, 10, 5)
+	s.runFor(500 * time.Millisecond)
+	s.expect(c.done && c.err == nil && slices.Equal(c.request.Seen, c.want), "beside a second sound machine, a request ended with %v", c.err)
+}
