@@ -27,7 +27,7 @@ func (n *Node) Visit(name string, meta []byte, invitation jury.Invitation) (gues
 	}
 	err = errNoGuest
 	n.Do(func(now clock.Time) {
-		if !n.stays() {
+		if n.leaving { // one that only drains still has work or results, and needs a lease for them
 			return
 		}
 		if n.court.MayVisit(invitation, n.config.MayStartAnew, now) {
@@ -41,13 +41,10 @@ func (n *Node) Visit(name string, meta []byte, invitation jury.Invitation) (gues
 }
 
 func (n *Node) joinGuest(now clock.Time) {
-	if invitation, joins := n.court.JoinsGuest(now); joins && n.stays() {
+	if invitation, joins := n.court.JoinsGuest(now); joins && !n.leaving {
 		n.beginVisit(n.name, n.config.Meta, invitation, now)
 	}
 }
-
-// stays also holds for a node that drains, while it needs a lease to finish its work or hand it over.
-func (n *Node) stays() bool { return !n.leaving && (n.announced == nil || n.config.Load() > 0) }
 
 func (n *Node) beginVisit(name string, meta []byte, invitation jury.Invitation, now clock.Time) {
 	if n.lease != nil {

@@ -15,6 +15,11 @@ func (d *Detector) judgeLease(h *Holder, now clock.Time) {
 	}
 }
 
+// LeaseRunsOut reports whether the gateway's lease is about to end. So are those of the stages that share its trouble.
+func (d *Detector) LeaseRunsOut(now clock.Time) bool {
+	return d.links.NearlyLapsed(now) && d.links.LeaseLeft(now) < usualLease
+}
+
 // EveryStageIsLeased reports whether some holder of each stage proves its lease. It asks the others for proof.
 func (d *Detector) EveryStageIsLeased(now clock.Time) bool {
 	proves := func(h *Holder) bool { return h.Link.Session() != nil && h.Link.Session().Proven(now) }

@@ -21,6 +21,9 @@ func (d *Detector) Retry(now clock.Time) {
 	}
 }
 
+// Retried reports whether the holder is being judged anew, and has not been heard yet.
+func (h *Holder) Retried() bool { return h.down && h.lapsed }
+
 func (h *Holder) noteRevoke(now clock.Time) {
 	if h.lapsed = false; h.sought {
 		h.standsUntil = now + cutTime

@@ -231,7 +231,9 @@ func (d *Detector) unreached(h *Holder, now clock.Time) bool {
 // hears only its own machine cannot tell, unless it fails to renew its lease too. It must act in time for a real loss.
 func (d *Detector) cutFor(h *Holder, now clock.Time) time.Duration {
 	since := max(h.inquiry.openedAt, h.inquiry.doubtedAt)
-	cut := d.inContactFor(d.witnesses(h), since, now)
+	s := h.Link.Session()
+	answersUnleased := min(s.Unleased(now)-s.Silence(now), now-h.inquiry.openedAt) // which needs no witness
+	cut := max(d.inContactFor(d.witnesses(h), since, now), answersUnleased)
 	if d.links.Lapsing(now) || d.touch.selfVouched && now-d.elsewhere.last < unpluggedTime {
 		return cut
 	}

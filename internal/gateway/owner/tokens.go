@@ -177,7 +177,7 @@ func (o *Owner) credit(m *wire.Credit) {
 // pump sends a binding of the first stage what it lacks of the history.
 func (o *Owner) pump(b *Binding) {
 	history := &b.generation.history
-	if g := b.generation; (g.Asking() || g.awaitsNote() || o.withholds && g.hasCursor) && b == g.slots[0].current { // other readers only rebuild
+	if g := b.generation; (g.Asking() || g.awaitsNote() || o.withholds) && b == g.slots[0].current { // other readers only rebuild
 		return
 	}
 	if b.feed.Link == nil {

@@ -32,7 +32,8 @@ func (s *Gateway) hasOthers() bool {
 //
 // One that comes back with no new token stays, so that gateways cannot pass a client round for ever.
 func (s *Gateway) sendAway(now clock.Time) {
-	s.Withhold(s.health.Outnumbered(now) && s.hasOthers()) // a resume beyond the cut would run their next steps again
+	// A resume beyond the cut would run the next steps again, and so would an heir if leases end while they are on their way.
+	s.Withhold(s.health.Outnumbered(now) && s.hasOthers() || s.health.LeaseRunsOut(now))
 	if !s.sendsAway() {
 		return
 	}

@@ -133,12 +133,16 @@ func (s *Gateway) countAnswers(stage int) {
 	before := q.answered
 	q.answered = q.sent
 	for _, h := range s.fleet.Column(stage) {
+		l := listingOf(peerOf(h))
 		if h.GivenUp() {
+			l.excused = q.last
 			continue
 		}
-		l := listingOf(peerOf(h))
+		if !h.Retried() {
+			l.excused = 0
+		}
 		q.due = q.due || mayAnswer(h) && l.asked < q.list[len(q.list)-1].number
-		q.answered = min(q.answered, l.answered)
+		q.answered = min(q.answered, max(l.answered, l.excused))
 	}
 	if q.answered <= before {
 		return

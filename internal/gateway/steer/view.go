@@ -49,10 +49,11 @@ type listing struct {
 	reconciledAt clock.Time
 	longCall     time.Duration // see noteCall
 	longCallAt   clock.Time
-	// It has been sent its stage's questions up to asked, and has answered up to answered.
-	asked, answered uint64
-	briefing        briefing
-	jurors          []link.Peer // see introduceJurors
+	// It has been sent its stage's questions up to asked, and has answered up to answered. A verdict stands for
+	// its answers up to excused, until it is heard again. Or else each new resume would keep the earlier ones waiting.
+	asked, answered, excused uint64
+	briefing                 briefing
+	jurors                   []link.Peer // see introduceJurors
 }
 
 func listingOf(p *owner.Peer) *listing {

@@ -40,7 +40,7 @@ func TestAStageThatOnlyItsGatewayMissesRedoesNoStep(t *testing.T) {
 }
 
 // stepsAgainBehindADeadLink parts a gateway from a machine for good. A step's output arrives after the next stage's permit has ended.
-func stepsAgainBehindADeadLink(t *testing.T, stage int, batch bool, change ...func(*setup)) (again int) {
+func stepsAgainBehindADeadLink(t *testing.T, stage int, batch bool, change ...func(*setup)) int {
 	t.Helper()
 	s := newScript(t, append(change, ownMachines, func(s *setup) { s.stepDelay = 150 * time.Millisecond })...)
 	c := s.newClient(0, 20, 12)
@@ -51,6 +51,11 @@ func stepsAgainBehindADeadLink(t *testing.T, stage int, batch bool, change ...fu
 	s.killLinks(s.gateway(), s.machineOf(s.next(record.Stepped, stage).by)...)
 	s.awaitClients()
 	s.expect(c.err == nil && len(s.problems) == 0 && c.longestWait < 3*time.Second, "it waited %v, and ended with %v: %q", c.longestWait, c.err, s.problems)
+	return s.unusedStepsAgain()
+}
+
+// unusedStepsAgain is for a lone request. It counts what a stage computed twice though the next had only received it, or not even that.
+func (s *script) unusedStepsAgain() (again int) {
 	computed := make([]int, s.stages+1) // the last is what the gateway has
 	for _, e := range s.record {
 		if e.Kind == record.Stepped || e.Kind == record.Rebuilt {

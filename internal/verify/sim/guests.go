@@ -75,9 +75,8 @@ func (p *process) mayStartAnew(now clock.Time) bool {
 
 // visit reports whether the process is a guest.
 func (p *process) visit(invitation jury.Invitation, now clock.Time) bool {
-	stays := !p.retired && (!p.draining || p.holder.Live() > 0)
-	if !stays || !p.court.MayVisit(invitation, p.mayStartAnew, now) {
-		return stays && p.court.Accepts(invitation, now)
+	if p.retired || !p.court.MayVisit(invitation, p.mayStartAnew, now) {
+		return !p.retired && p.court.Accepts(invitation, now)
 	}
 	if p.court.KeepsInstance(now) {
 		p.giveUp(p.lease)

@@ -137,6 +137,15 @@ var healthMutants = []policyMutant{
 	{"a roll call", "TestAGatewayThatIsCutOffWithItsStagesStopsAndSendsItsClientsAway", []patch{
 		{"gateway/health/health.go", "d.callRoll(now)", ""},
 	}},
+	{"a verdict answers earlier questions", "TestMachinesThatAreLostInTurnHoldNoResumeUp", []patch{
+		{"gateway/steer/questions.go", "l.excused = q.last", ""},
+	}},
+	{"no witness for a stage that answers with no lease", "TestTheOnlyOtherMachineLosesItsWorkIfItWakesWithNoLease", []patch{
+		{"gateway/health/witnesses.go", "s.Unleased(now)-s.Silence(now)", "0*s.Silence(now)"},
+	}},
+	{"no input as the lease runs out", "TestAZoneThatIsCutOffWithItsGatewayEndsItsStepsInTime", []patch{
+		{"gateway/steer/cutoff.go", " || s.health.LeaseRunsOut(now)", ""},
+	}},
 	{"hearing nothing", "TestGatewayThatHearsNothingHandsItsStreamsOnQuickly", []patch{
 		{"gateway/health/reach.go", "missed := unheard", "var missed *Holder"},
 	}},

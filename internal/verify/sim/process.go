@@ -134,6 +134,9 @@ func (w *world) startStage(replica, stage int, address string, incoming bool) *p
 
 func (w *world) startGateway(index int) *process {
 	p := w.newProcess(roster.GatewayName(index), roster.Info{Role: roster.Gateway, Replica: index}, "")
+	if w.gatewaysBeside {
+		p.info.Host = strconv.Itoa(index % w.replicas)
+	}
 	p.owner = steer.New(steer.Config{
 		Spec: w.spec, Permit: w.permit, Standby: w.standby, MaxGenerations: cmp.Or(w.maxGenerations, 1000), ByName: !w.regroups, CellSize: w.cellSize,
 		Random: w.random, Audit: p, Logger: quiet, ClockStart: w.now - p.clock(),

@@ -70,6 +70,25 @@ func TestAGatewayThatIsCutOffWithItsStagesStopsAndSendsItsClientsAway(t *testing
 	}
 }
 
+// The cut heals after the leases have ended, and before anybody is a guest. So all start anew, and drop what was on its way.
+func TestAZoneThatIsCutOffWithItsGatewayEndsItsStepsInTime(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		for _, machines := range []int{2, 4} { // of six
+			s := withJuries(t, seed, 3, replicas(6), ownMachines, func(s *setup) { s.stepDelay = 37 * time.Millisecond })
+			s.runFor(s.upTo(time.Second))
+			c := s.newClient(0, 20, 60)
+			c.request.Resumable = false
+			s.awaitTokens(c, 3)
+			own := s.at(c, 0).info.Replica
+			zone := s.stagesWhere(func(p *process) bool { return (p.info.Replica-own+6)%6 < machines })
+			s.after(2500*time.Millisecond, s.partFrom(append(zone, c.stream.gateway)...))
+			s.awaitRightAnswer(c)
+			s.expect(s.unusedStepsAgain() == 0, "measured: seed %d, %d machines: %d steps ran again", seed, machines, s.unusedStepsAgain())
+		}
+	}
+}
+
 func TestAnIdleGatewayWithNoDirectoryRefusesWorkForAStageThatIsGone(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(5) {

@@ -48,6 +48,7 @@ type setup struct {
 	hosts                      int           // if set, a replica's stages are spread over so many machines
 	regroups                   bool          // gateways undo that, as real ones do, where a machine has every stage
 	ownHosts                   bool          // each replica has a machine to itself
+	gatewaysBeside             bool          // and gateways share those, in turn
 	padding                    int           // bytes of an activation, and of a position's state, beyond the one word that counts
 	disks                      bool          // stages have one for their stores
 	diskRoom                   int64         // if set, the bytes that are free on each
