@@ -15,7 +15,7 @@
 
 **Cost.** One byte in such a voucher. The last release ignores it. Two mutants now did no harm in their tests, which therefore also check that no stage with work becomes a guest.
 
-**What is left.** The stages still change their names. A gateway whose own jury is gone starts anew, which costs its streams about a second. If both of a stage's other jurors do, it waits for them.
+**What is left.** The stages still change their names. A gateway whose own jury is gone starts anew, which costs its streams about a second. If both of a stage's other jurors do, it waits for them. In 24 more simulated runs, with 128 stages and three or four gateways lost, no step ran again and no stream failed. The longest wait was 1.5 s after kills, and 4.8 s after losses of power.
 
 **What lost, by argument.**
 

@@ -8,6 +8,8 @@
 
 **Test.** `TestAGatewayThatIsCutOffWithItsStagesStopsAndSendsItsClientsAway`.
 
-**What is left.** The side runs on until it has the evidence: about 0.2 s if it has work beyond the cut, and otherwise up to 0.8 s. Only waiting for the client's acknowledgement of each token would end that.
+**What is left.** The side runs on until it has the evidence: about 0.2 s if it has work beyond the cut, and otherwise up to 0.8 s. A larger side that is losing its leases [stops within 1.4 s](zone-redoes-its-own-steps.md). One that keeps them runs on until its client has been silent for 1.5 s and it knows of the split.
+
+**What lost, by argument.** A resume could wait 2 s for every stage that it has given up. The two streams would then not overlap, but the same steps would run twice, and each loss of a zone would cost 2 s more. Waiting for the client's acknowledgement of each token would leave one step, at a round trip for each token, and a load balancer on the gateway's side would acknowledge them all. No rule spares that last step, since the other side cannot tell the split from a loss of power.
 
 **Cost.** After a real loss of most machines, such streams wait for the next renewal.

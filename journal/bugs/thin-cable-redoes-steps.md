@@ -27,3 +27,13 @@ The other cause is open. At 2 Mbit/s, machines were silent for about a second wh
 More patience did not do it either. With 2.5 s for every silence, 4 Mbit/s still had 6 failovers in six minutes, and more requests stalled: the lost packets were the cause.
 
 Flights with no warning left no failover in the simulator, and eight evictions in 45 s on real processes at 4 Mbit/s. There a link within the machine also passed for proof that the cable was fast, so each link is now tried alone.
+
+**A later try for copies was not kept either.** Exports kept their size, and only their pieces went in flights. A link also had to carry its first megabyte within 0.4 s, since a shaped one passes separate bursts at full speed. These are the simulated minutes, of twelve, in which a healthy stage lost its work.
+
+| Mbit/s | Today | Flights | And the stricter proof |
+| --: | --: | --: | --: |
+| 4 | 11 | 5 | 6 |
+| 10 | 3 | 5 | 0 |
+| 20 | 0 | 1 | 0 |
+
+But on a fast network, standbys then held repairs up: `TestNewStandbysDoNotHoldUpRepairs` failed, with 21,500 positions copied during the rebuilds where 20,000 are allowed. Charging the pacer only for the bytes that left made that 42,000, and waits of 2.6 s. The stricter proof alone changed nothing for activations at 1 to 3 Mbit/s.

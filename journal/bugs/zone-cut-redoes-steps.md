@@ -8,7 +8,7 @@
 
 **Tests.** `TestAGatewayOnTheSmallerSideOfASplitBlamesNobody` and `TestAResumeJustAfterACutFromAStageRedoesNoStep`. With real processes and one seed, a zone's cuts repeated 92 positions before and 15 after.
 
-**What is left.** Fourteen of those were steps in flight inside the zone, for gateways outside it. From there the cut looks like a loss of power, so no rule can spare them and keep the 5 s.
+**What is left.** Fourteen of those were steps in flight inside the zone, for gateways outside it. From there the cut looks like a loss of power, so no rule can spare them and keep the 5 s. [Steps for the zone's own gateway](zone-redoes-its-own-steps.md) were another bug.
 
 **Cost.** A suspicion polls up to three quarters of the machines, within a budget. A loss of most machines is acted on after the next renewal, or after 3 s if the gateway's own machine or zone gives that. A resume waits up to 1.8 s for a stage that only its gateway misses.
 
