@@ -4,7 +4,7 @@
 
 **Cause.** A resume has holders that were given up judged anew, which takes 1.8 s. A search ended only when all silent holders were given up at one instant. Out of phase they never were, so later resumes kept the earlier ones waiting.
 
-Bridges had hidden it for links that a witness can carry. It still showed for machines that no bridge reaches and that stay listed. In the simulator, 49 of 198 resumes failed.
+Bridges had hidden it for links that a witness can carry. It still showed in the simulator where witnesses reach a machine and no bridge does: 49 of 198 resumes failed. On real processes the tester's case now passes with and without this fix.
 
 **Fix.** A verdict stands for the holder's answer to all questions that were asked before it, unless the holder is heard again.
 

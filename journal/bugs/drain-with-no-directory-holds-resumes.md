@@ -11,6 +11,8 @@
 
 **Tests.** `TestADrainingStageWithNoJuryAnswersResumes` and `TestTheOnlyOtherMachineLosesItsWorkIfItWakesWithNoLease`. `TestADrainingNodeBecomesAGuestUntilItLeaves` replaces a test that pinned the old rule.
 
+The tester's run now has no 503, and no wait for the directory. Two streams still waited about 6 s, since their clients twice tried a paused gateway.
+
 **A wrong guess.** The first test resumed a stream of the draining stage, and passed with no fix. That resume's binding was work, and so made the stage a guest. Only resumes elsewhere waited.
 
 **Still open,** as `lone-machine-waits-for-the-other`. If the other machine stays wholly silent, the gateway sees just what it would if its own cable were out. Going on would then run healthy stages' steps again, so it waits, and those streams fail.

@@ -6,7 +6,7 @@
 
 **Fix.** A gateway gives no stream new input in the last three tenths of its lease, or the last 2 s if that is less. Its stages' leases end within a fifth of a lease of its own, so steps that are under way get through. The pause on the smaller side now holds for all streams too.
 
-**Test.** `TestAZoneThatIsCutOffWithItsGatewayEndsItsStepsInTime`. In the simulator, eight cuts of 2.5 s ran six steps again before, and none after. The checker had missed it, since it counts a position as safe once the next stage has received it.
+**Test.** `TestAZoneThatIsCutOffWithItsGatewayEndsItsStepsInTime`. In the simulator, eight cuts of 2.5 s ran six steps again before, and none after. On real processes, a minute of cuts of 2.6 s did so in seven requests before, and in none after. The checker had missed it, since it counts a position as safe once the next stage has received it.
 
 **Cost.** Streams stop up to 0.6 s before a lease ends, also if a late renewal then saves it.
 

@@ -95,7 +95,7 @@ func TestTheOnlyOtherMachineLosesItsWorkIfItWakesWithNoLease(t *testing.T) {
 	c := s.streamingOn(far, s.gateway())
 	s.after(2200*time.Millisecond, forAll(far, func(p *process) func() { return s.freeze(p, betweenTurns, false) }))
 	s.awaitRightAnswer(c)
-	s.expect(c.longestWait < 5*time.Second, "measured: it waited %v", c.longestWait)
+	s.expect(c.err == nil && c.longestWait < 5*time.Second, "measured: it waited %v, and ended with %v", c.longestWait, c.err)
 }
 
 // To the gateway this is a cut of its own machine, in which going on would run steps again.
