@@ -21,6 +21,8 @@ type Question struct {
 	// Instance is whom the question is for. Any other process refuses it.
 	Instance uint64 `json:"instance"`
 	Topic    string `json:"topic"`
+	// Juror, if set, also addresses the process that has this id, which it keeps as a new instance.
+	Juror    uint64 `json:"juror,omitempty"`
 	Argument string `json:"argument,omitempty"`
 	// Follow asks for a second answer, when the process leaves. See [AskToDrain].
 	Follow bool `json:"follow,omitempty"`
@@ -50,7 +52,16 @@ func (e RefusalError) Error() string { return string(e) }
 
 // Ask puts a question to the holder that a record describes. The asker needs no name.
 func Ask(ctx context.Context, via transport.Transport, holder directory.Record, topic, argument string) ([]byte, error) {
-	body, err := ask(ctx, via, holder.Address, Question{Instance: holder.Instance, Topic: topic, Argument: argument})
+	return askHolder(ctx, via, holder, Question{Instance: holder.Instance, Topic: topic, Argument: argument})
+}
+
+// AskJuror is Ask, but also reaches a juror that has become a new instance since, as it may in an outage of the directory.
+func AskJuror(ctx context.Context, via transport.Transport, holder directory.Record, topic, argument string) ([]byte, error) {
+	return askHolder(ctx, via, holder, Question{Instance: holder.Instance, Juror: holder.Juror.ID, Topic: topic, Argument: argument})
+}
+
+func askHolder(ctx context.Context, via transport.Transport, holder directory.Record, question Question) ([]byte, error) {
+	body, err := ask(ctx, via, holder.Address, question)
 	if err != nil {
 		return nil, askError(ctx, holder, err)
 	}
@@ -111,7 +122,8 @@ func (n *Node) addressed(question Question) (addressed bool) {
 		if present && drain {
 			n.drainedAs[question.Instance] = true
 		}
-		addressed = present || drain && n.drainedAs[question.Instance]
+		isJuror := question.Juror != 0 && question.Juror == n.court.Juror().ID
+		addressed = present || isJuror || drain && n.drainedAs[question.Instance]
 	})
 	return addressed
 }

@@ -57,6 +57,9 @@ func (r *Recorder) Silence(tenant Tenant, streams int, at time.Time) {
 	r.lose(tenant, Cost{Held: streams}, at)
 }
 
+// Survival is for a gateway that has lost its name, and serves on. That is no incident.
+func (r *Recorder) Survival(tenant Tenant, at time.Time) { r.chronicle.excuseIfSucceeded(tenant, at) }
+
 func (r *Recorder) lose(tenant Tenant, cost Cost, at time.Time) {
 	subject := tenant.Subject
 	subject.Term = tenant.Epoch.Number

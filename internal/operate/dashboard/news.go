@@ -66,7 +66,7 @@ func (d *Dashboard) ask(ctx context.Context, other listing, full bool) *conditio
 		question = onlyOwn + strconv.FormatUint(other.heardOwn, 10)
 	}
 	var told news
-	body, err := node.Ask(ctx, d.config.Node.Transport, other.Record, topicNews, question)
+	body, err := node.AskJuror(ctx, d.config.Node.Transport, other.Record, topicNews, question)
 	if err != nil && strings.Contains(err.Error(), noSuchTopic) {
 		return &condition{Unknown: true}
 	}
@@ -156,7 +156,7 @@ func (d *Dashboard) call(ctx context.Context, other listing) (answers bool) {
 	ctx, cancel := context.WithTimeout(ctx, newsTimeout)
 	defer cancel()
 	askedAt := time.Now()
-	_, err := node.Ask(ctx, d.config.Node.Transport, other.Record, topicNews, noNews)
+	_, err := node.AskJuror(ctx, d.config.Node.Transport, other.Record, topicNews, noNews)
 	answers = err == nil || strings.Contains(err.Error(), noSuchTopic)
 	d.view.update(other.Record, func(listed *listing) {
 		if listed.silentSince = cmp.Or(listed.silentSince, askedAt); answers {

@@ -9,6 +9,7 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/memory"
 	"fernhollow.example/baton/internal/operate/chronicle"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/model/fake"
 	"fernhollow.example/baton/transport/tcp"
 )
@@ -85,5 +86,32 @@ func TestAGatewaysCrashInAnOutageIsDatedByItsSilence(t *testing.T) {
 	}
 	if got := survivor.chronicle.Incidents(); len(got) != 1 || got[0].At > noticed {
 		t.Errorf("it was silent by %d, and the incidents are %+v", noticed, got)
+	}
+}
+
+func TestAGatewayThatServesOnWithoutItsNameIsNotLost(t *testing.T) {
+	store := memory.New(time.Minute)
+	observer, other := pageAtHost(t, store, 0), pageAtHost(t, store, 1)
+	record, err := store.Lookup(t.Context(), other.config.Gateway.Name())
+	must(t, err)
+	incidentsAfterItsLoss := func() []chronicle.Incident {
+		observer.recordGatewayLoss(chronicle.Tenant{Subject: chronicle.Subject{Name: record.Name}, Role: roster.Gateway}, directory.Entry{Record: record}, time.Now())
+		observer.recorder.Publish("gateway/0", time.Now())
+		return observer.chronicle.Incidents()
+	}
+	if got := incidentsAfterItsLoss(); len(got) > 0 {
+		t.Errorf("it answers, and the incidents are %+v", got)
+	}
+	other.config.Gateway.Close()
+	if got := incidentsAfterItsLoss(); len(got) != 1 {
+		t.Errorf("it has ended, and the incidents are %+v", got)
+	}
+}
+
+func TestAGatewayThatAnswersUnderTwoNamesCountsOnce(t *testing.T) {
+	guest := &condition{Name: "gateway/0/guest-01", Seconds: []second{{Tokens: 5}}}
+	var s state
+	if s.addConditions(map[string]*condition{"gateway/0": guest, guest.Name: guest}); s.TokensPerSecond != 5 {
+		t.Errorf("%d tokens a second, want 5", s.TokensPerSecond)
 	}
 }

@@ -42,6 +42,8 @@ type second struct {
 
 // condition is how a gateway is doing.
 type condition struct {
+	// Name is the gateway's present one, which in an outage may not be the one that it is listed under.
+	Name string `json:"name,omitempty"`
 	// Trouble is what makes it refuse requests, if anything, and Reason says more.
 	Trouble  chronicle.Kind `json:"trouble,omitempty"`
 	Reason   string         `json:"reason,omitempty"`
@@ -123,6 +125,7 @@ func (d *Dashboard) sample(now time.Time) {
 	if ridesOutOutage(stats) && ridesOutOutage(last.stats) { // one look may have met an election
 		d.recorder.Condition(chronicle.NoDirectory, "", now.Add(-stats.Node.OnJuryFor), now)
 	}
+	c.Name = gateway.Name()
 	holders := gateway.Holders()
 	d.recorder.SetDivided(stats.Cells > 1)
 	d.recorder.Watch(holders, now) // so that it knows of each return that is noted

@@ -174,11 +174,12 @@ func (s *state) addConditions(conditions map[string]*condition) {
 			row.State = status.Cordoned
 		}
 	}
-	sums := map[int64]second{}
+	sums, counted := map[int64]second{}, map[string]bool{}
 	for _, c := range conditions {
-		if c == nil || len(c.Seconds) == 0 {
+		if c == nil || len(c.Seconds) == 0 || counted[c.Name] {
 			continue
 		}
+		counted[c.Name] = c.Name != "" // an earlier release gives none
 		s.Exposed += c.Exposed
 		s.TokensPerSecond += c.Seconds[len(c.Seconds)-1].Tokens
 		for _, sample := range c.Seconds {

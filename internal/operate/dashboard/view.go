@@ -3,6 +3,7 @@ package dashboard
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"slices"
 	"strings"
 	"sync"
@@ -66,13 +67,17 @@ func servesOn(former directory.Record, inUse []directory.Record) bool {
 	})
 }
 
-// recordGatewayLoss asks the gateway itself, since one that is frozen or cut off has cut no stream yet.
+// recordGatewayLoss asks the gateway itself. One that is frozen or cut off has cut no stream yet, and one that serves has lost only its name.
 func (d *Dashboard) recordGatewayLoss(tenant chronicle.Tenant, last directory.Entry, at time.Time) {
 	ctx, cancel := context.WithTimeout(context.Background(), newsTimeout)
 	defer cancel()
-	if _, err := node.Ask(ctx, d.config.Node.Transport, last.Record, topicNews, noNews); err == nil || ctx.Err() != nil {
+	var told news
+	switch body, err := node.AskJuror(ctx, d.config.Node.Transport, last.Record, topicNews, noNews); {
+	case err == nil && json.Unmarshal(body, &told) == nil && told.Condition.Trouble != chronicle.NoLease:
+		d.recorder.Survival(tenant, at)
+	case err == nil || ctx.Err() != nil:
 		d.recorder.Silence(tenant, last.Load, at)
-	} else {
+	default:
 		d.recorder.Loss(tenant, last.Load, at)
 	}
 }
