@@ -19,6 +19,17 @@ func liveBytes() int {
 	return int(stats.HeapAlloc)
 }
 
+// settledBytes waits until the heap stops shrinking. The stages are in it too, and free what has ended a little later.
+func settledBytes() int {
+	for {
+		before := liveBytes()
+		time.Sleep(1500 * time.Millisecond)
+		if after := liveBytes(); after > before-64<<10 {
+			return after
+		}
+	}
+}
+
 func postTo(path, body string) string {
 	return strings.Replace(postOf(body), "/v1/completions", path, 1)
 }
@@ -34,10 +45,10 @@ func TestAnUnreadReplyIsNotKeptAsJSON(t *testing.T) {
 		stream := f.share("").Open()
 		_, _ = io.WriteString(stream, postOf(ask(`"n":1`)))
 		f.answer(stream).body()
-		before := liveBytes()
+		before := settledBytes()
 		_, _ = io.WriteString(stream, request)
 		reply := f.answer(stream)
-		held := liveBytes() - before
+		held := settledBytes() - before
 		if size := len(reply.body()); held > size*3/4 {
 			t.Errorf("%.25s: a reply of %d bytes holds %d", request, size, held)
 		}
