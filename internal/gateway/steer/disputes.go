@@ -96,9 +96,12 @@ func (s *Gateway) unheard(e *exam, now clock.Time) (blank []vote.Ballot) {
 		all = append(all, voter.listing)
 	}
 	for _, l := range all {
-		hasSay := l.admitted() || l.untold() && !l.outOfReach(now)
+		ballot, hasSay := l.ballot(0), l.admitted()
+		if l.untold() || l.conduct.lost && !l.conduct.told { // other gateways may have admitted it, and before all others
+			ballot.Since, hasSay = -clock.Never, true
+		}
 		if t := e.sitterOf(l); t == nil && hasSay || t != nil && !t.firm && (hasSay || s.waitsFor(e, t, now)) {
-			blank = append(blank, l.ballot(0))
+			blank = append(blank, ballot)
 		}
 	}
 	// A gateway that has just started never saw those that left before.

@@ -25,7 +25,7 @@ type court struct {
 	metAt     clock.Time // when a holder first told its standing
 }
 
-// lostVoter is an admitted holder that has exited or left the directory. Even a drain may be half of a restart.
+// lostVoter has exited or left the directory, and was or may have been admitted. Even a drain may be half of a restart.
 type lostVoter struct {
 	*listing
 	at     clock.Time
@@ -42,7 +42,7 @@ func (s *Gateway) column(stage int) (column []*listing) {
 // noteLost is for a holder that has exited, or is delisted and has yet to get that verdict.
 // While the directory is down, only the first happens.
 func (c *checks) noteLost(l *listing, now clock.Time) {
-	if court := &c.courts[l.Stage]; l.admitted() && !l.conduct.lost {
+	if court := &c.courts[l.Stage]; (l.admitted() || l.untold()) && !l.conduct.lost {
 		l.conduct.lost = true
 		court.lost = append(court.lostLately(now), lostVoter{l, now, l.Verdict == health.Gone || l.Leaving})
 	}

@@ -80,9 +80,32 @@ func TestStagesThatWereNeverReachedShieldNoWrongMachine(t *testing.T) {
 		s.block(s.startStage(replica, 0, "", false), s.gateway())
 	}
 	s.runFor(10 * time.Second)
-	s.spoilSlyly(0)
+	s.spoilSteadily()
 	s.runFor(5 * time.Second)
 	s.expectOut(s.processes[0].name)
+}
+
+func TestAVoterThatANewGatewayCannotReachHasASay(t *testing.T) {
+	for name, then := range map[string]func(*dispute, *process){
+		"while it is listed": func(*dispute, *process) {},
+		"and a minute more":  func(d *dispute, p *process) { d.kill(p); d.runFor(10 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := &dispute{script: newChecked(t, 1, oneCheckedStage)}
+			unreached := d.processes[0]
+			d.joinChecked(1, false)
+			d.sound = []*process{d.joinChecked(2, false)}
+			d.runFor(3 * time.Second)
+			d.crash(d.gateway(), betweenTurns, false, false)()
+			d.block(unreached, d.processes[len(d.processes)-1])
+			d.runFor(gatewaysYouth + 10*time.Second)
+			then(d, unreached)
+			d.spoilSlyly(1)
+			d.runFor(5 * time.Second)
+			d.expectNoWrongAnswers()
+			d.expectRulingsStand()
+		})
+	}
 }
 
 // With three machines the vote is tied, and with five it is two to one.

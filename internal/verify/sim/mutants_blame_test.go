@@ -135,7 +135,7 @@ var checksMutants = []policyMutant{
 		{"gateway/steer/disputes.go", "now-c.metAt < examTime", "false"},
 	}},
 	{"a drained voter has a say", "TestMachinesWithOneFaultDoNotWinWhileSoundOnesAreAway", []patch{
-		{"gateway/steer/findings.go", "l.admitted() && !l.conduct.lost {", "l.admitted() && !l.conduct.lost && !l.Leaving {"},
+		{"gateway/steer/findings.go", " && !l.conduct.lost {", " && !l.conduct.lost && !l.Leaving {"},
 	}},
 	{"the reference", "TestMachinesThatHaveGoneStillOutvoteAWrongPair", []patch{
 		{"gateway/steer/exams.go", "s.offerReference(e, now)", ""},
