@@ -32,6 +32,8 @@ type Excerpt struct {
 	Tenants []Tenant `json:"tenants,omitempty"`
 	// Revision is the argument of Since that gives what came after this.
 	Revision uint64 `json:"revision"`
+	// Location is the directory's. Only files have it, and not those of earlier releases.
+	Location string `json:"location,omitempty"`
 }
 
 // revised is a value with the chronicle's revision at its last change.
@@ -44,6 +46,8 @@ type revised[T any] struct {
 type Chronicle struct {
 	changed chan struct{}
 	drains  map[string]directory.Epoch // see RecallDrains
+	// location is that of the directory. See SetLocation.
+	location string
 
 	mu          sync.Mutex
 	revision    uint64

@@ -16,7 +16,7 @@ import (
 )
 
 // A file is an Excerpt in JSON, named live-v1-INCARNATION-GATEWAY.json. The directory's incarnation
-// keeps clusters apart that share a folder.
+// keeps clusters apart that share a folder. A reset or a restore ends it, so its location is saved too.
 const (
 	filePrefix = "live-v1-"
 	// saveRest is the least time between two writes.
@@ -28,6 +28,9 @@ const (
 // ownFile matches exactly the names of excerpts, their drafts and pulses. The folder may hold other
 // people's data, so nothing else is ever removed.
 var ownFile = regexp.MustCompile(`^` + filePrefix + `[0-9a-f]{1,16}-(gateway-\d+(-guest-[0-9a-f]+)?\.json(\.new)?|\d{19}-\d+\` + pulseSuffix + `)$`)
+
+// SetLocation has incidents outlast the incarnations of the directory at a location. It must come before Keep.
+func (c *Chronicle) SetLocation(location string) { c.location = location }
 
 // Keep merges in the files that the cluster's gateways left in a folder, and then keeps this
 // gateway's file up to date until ctx ends, when it saves what is left. It must come after the first Apply. A bad disk costs
@@ -69,7 +72,9 @@ func (c *Chronicle) clusterPrefix() string {
 
 func (c *Chronicle) save(dir, gateway string) error {
 	path := filepath.Join(dir, c.clusterPrefix()+strings.ReplaceAll(gateway, "/", "-")+".json")
-	return writeExcerpt(path, c.excerpt(0, func(Tenant) bool { return true }))
+	excerpt := c.excerpt(0, func(Tenant) bool { return true })
+	excerpt.Location = c.location
+	return writeExcerpt(path, excerpt)
 }
 
 func writeExcerpt(path string, excerpt Excerpt) error {
@@ -120,8 +125,11 @@ func (c *Chronicle) load(dir string, now time.Time) error {
 		case failure != nil: // another gateway has just renamed or removed it
 		case now.Sub(info.ModTime()) > Retention:
 			_ = os.Remove(path) // it is tried again at the next start
-		case strings.HasPrefix(file.Name(), c.clusterPrefix()) && strings.HasSuffix(path, ".json"):
+		case !strings.HasSuffix(path, ".json"):
+		case strings.HasPrefix(file.Name(), c.clusterPrefix()):
 			err = errors.Join(err, c.loadFile(path, info.ModTime(), now))
+		default:
+			c.loadEarlierIncarnation(path, now)
 		}
 	}
 	return err
@@ -134,4 +142,22 @@ func (c *Chronicle) loadFile(path string, savedAt, now time.Time) error {
 	}
 	c.Merge(excerpt.afterItsGateway(savedAt, c.drains), now)
 	return nil
+}
+
+// loadEarlierIncarnation takes only the events, since the directory has forgotten the processes. It passes over another cluster's file.
+func (c *Chronicle) loadEarlierIncarnation(path string, now time.Time) {
+	excerpt, err := readExcerpt(path)
+	if err != nil || excerpt.Location == "" || excerpt.Location != c.location {
+		return
+	}
+	var incarnation uint64
+	_, _ = fmt.Sscanf(filepath.Base(path), filePrefix+"%x-", &incarnation) // ownFile has matched it
+	for _, event := range excerpt.Events {
+		for i, subject := range event.Subjects {
+			if subject.Term != 0 { // epochs start again, and a new loss must not pass for an old one
+				event.Subjects[i].Term += incarnation
+			}
+		}
+	}
+	c.Merge(Excerpt{Events: excerpt.Events}, now)
 }

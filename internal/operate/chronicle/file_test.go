@@ -59,3 +59,28 @@ func TestIncidentsOutliveAGuestsNameABadDiskAndTheExit(t *testing.T) {
 		wantSaved(2)
 	})
 }
+
+func TestIncidentsOutliveAnIncarnationOfTheirOwnDirectory(t *testing.T) {
+	dir, before := t.TempDir(), newGateway(0)
+	before.SetLocation("here")
+	before.sees(1, gone("a"))
+	before.second(2, 0, 0)
+	if err := before.save(dir, before.name); err != nil {
+		t.Fatal(err)
+	}
+	const loss = "Lost a on rack-1: its lease ended {}"
+	for location, want := range map[string][]string{"here": {loss, loss}, "elsewhere": {loss}} {
+		c := New()
+		after, again := gateway{NewRecorder(c), c, before.name}, claim("a", 1, false)
+		again.Epoch.Incarnation++
+		after.SetLocation(location)
+		after.sees(100, again)
+		if err := after.load(dir, at(100)); err != nil {
+			t.Fatal(err)
+		}
+		after.expectMissing(t)
+		after.sees(101, gone("a"))
+		after.second(102, 0, 0)
+		after.expectIncidents(t, want...)
+	}
+}

@@ -125,6 +125,9 @@ func (d *Dashboard) keepChronicle(ctx context.Context, gateway string) {
 		}
 		d.chronicle.RecallDrains(drains)
 	}
+	if clerk, ok := d.config.Node.Directory.(directory.Clerk); ok {
+		d.chronicle.SetLocation(clerk.Location())
+	}
 	d.chronicle.Keep(ctx, d.config.Dir, gateway, logger)
 }
 
