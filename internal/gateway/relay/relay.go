@@ -46,6 +46,8 @@ type Cell interface {
 	Bid(request wire.Key, hints []uint64, now clock.Time) Bid
 	// Find stops any try of a completion at this cell's stages, and later reports whether there was one. Stop cancels that.
 	Find(tag wire.Tag, report func(found bool, now clock.Time), now clock.Time)
+	// VisitOrphans has Find ask the stages of the cells that have no gateway left too, for a while.
+	VisitOrphans(now clock.Time)
 	// Host starts a generation for another gateway.
 	Host(r *owner.Request, sink owner.Sink, now clock.Time) (*owner.Generation, error)
 	Cancel(g *owner.Generation, err error, now clock.Time)

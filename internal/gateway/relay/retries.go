@@ -15,11 +15,14 @@ import (
 func (s *Stream) lookAround(now clock.Time) {
 	r, number := s.relay, s.number
 	for _, contacts := range r.cell.Contacts() {
-		if b := r.pick(contacts, nil); b != nil {
+		switch b := r.pick(contacts, nil); {
+		case b != nil:
 			s.awaited = append(s.awaited, b)
-		} else if len(contacts) > 0 { // one will answer, or another cell will take it over
+		case r.find(contacts, func(b *back) bool { return !b.lost }) != nil: // it will answer, or be lost
 			s.pause(now)
 			return
+		case len(contacts) > 0: // the cell that takes it over may not know yet
+			r.cell.VisitOrphans(now)
 		}
 	}
 	s.pollAwaited(now)

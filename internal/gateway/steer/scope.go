@@ -256,6 +256,16 @@ func (s *Gateway) widenVisit(g *owner.Generation, now clock.Time) {
 	s.visitCells(sought, now)
 }
 
+func (s cell) VisitOrphans(now clock.Time) {
+	var sought []int
+	for cell := range s.scope.Count() {
+		if s.serverOf(cell) != cell {
+			sought = append(sought, cell)
+		}
+	}
+	s.visitCells(sought, now)
+}
+
 func (s *Gateway) visitCells(sought []int, now clock.Time) {
 	c := &s.scope
 	before := len(c.visited)

@@ -52,6 +52,9 @@ var cellsMutants = []policyMutant{
 	{"a replica warms up once", "TestStreamsComeHomeSoonAfterAStagesRestart", []patch{
 		{"gateway/placement/fleet.go", "r.shareWarmUp()", ""},
 	}},
+	{"a retry looks into a lost cell", "TestARetryLooksIntoACellThatHasLostItsGateways", []patch{
+		{"gateway/relay/retries.go", "r.cell.VisitOrphans(now)", ""},
+	}},
 	{"handshakes may queue", "TestAHolderIsNotGivenUpWhileHandshakesStillArrive", []patch{
 		{"gateway/health/silence.go", " || d.mayAwaitGateway(h, now)", ""},
 	}},

@@ -55,6 +55,27 @@ func TestARetryFindsTheWorkOfAFrozenGateway(t *testing.T) {
 	}
 }
 
+// No directory drops the lost gateways. The cell that is next in line has had no reason to miss them.
+func TestARetryLooksIntoACellThatHasLostItsGateways(t *testing.T) {
+	for _, asked := range []int{2, 3} {
+		t.Run(fmt.Sprint(asked), func(t *testing.T) {
+			s := newCells(t)
+			s.directory.outage()
+			s.runFor(3 * time.Second)
+			c, lost := s.newClient(time.Second, 200, 100), s.gatewaysOf(1)
+			c.via = s.gatewaysOf(asked)[0]
+			s.unheardTry(c, c.request, lost[0])
+			c.request.Retried = true
+			s.runFor(600 * time.Millisecond)
+			for _, gateway := range lost {
+				s.crash(gateway, betweenTurns, true, false)
+			}
+			s.awaitRightAnswer(c)
+			s.expect(c.refusals+s.stepsAgainSince(0) == 0, "measured: %d refusals, and %d steps ran again", c.refusals, s.stepsAgainSince(0))
+		})
+	}
+}
+
 func TestARetryWithNoEarlierTryStillGoesToItsPrefix(t *testing.T) {
 	s := newCells(t)
 	c := s.sendNextTurn(30)
