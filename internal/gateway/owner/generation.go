@@ -406,7 +406,10 @@ func (o *Owner) unroute(g *Generation, ending record.Ending, leaves wire.Unbind,
 }
 
 // Reusing reports whether the route may hold state from elsewhere that no token rests on yet.
-func (g *Generation) Reusing() bool { return (g.reused || g.earlier.Generation != 0) && g.Fresh() }
+func (g *Generation) Reusing() bool {
+	headStart := slices.ContainsFunc(g.slots, func(s slot) bool { return s.ahead > 0 })
+	return (g.reused || headStart || g.earlier.Generation != 0) && g.Fresh()
+}
 
 // startAfresh parts a generation from all its state, and has it launched again.
 func (o *Owner) startAfresh(g *Generation, leaves wire.Unbind, now clock.Time) {

@@ -22,6 +22,13 @@ var flawsMode = mode{name: "flaws", maxFaults: 3, healing: 1, replicas: 3, stage
 
 func runFlaws(seed uint64, trace io.Writer) Result { return runMode(&flawsMode, seed, trace) }
 
+// A standby takes over during a prompt, with a stored prefix that rests on a machine convicted since.
+func TestAStandbysWrongHeadStartFailsNoPrompt(t *testing.T) {
+	if r := runFlaws(4228, tracer()); !r.OK() {
+		t.Fatal(&r)
+	}
+}
+
 func TestSeedsWithAMachineThatComputesWrongly(t *testing.T) {
 	t.Parallel()
 	failed := 0
