@@ -6,8 +6,8 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/cursor"
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/gateway/relay"
-	"fernhollow.example/baton/internal/gateway/steer"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -29,7 +29,7 @@ func (k *sink) findOwner(ctx context.Context, order *owner.Request, brought curs
 	if !errors.Is(err, errAskingCells) {
 		return err
 	}
-	if err = <-k.answer; errors.Is(err, steer.ErrMeasuring) || errors.Is(err, ErrStopped) {
+	if err = <-k.answer; errors.Is(err, placement.ErrMeasuring) || errors.Is(err, ErrStopped) {
 		return k.offer(ctx, order, brought)
 	}
 	return err

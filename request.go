@@ -13,7 +13,7 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/cursor"
 	"fernhollow.example/baton/internal/gateway/owner"
-	"fernhollow.example/baton/internal/gateway/steer"
+	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
@@ -173,11 +173,11 @@ func (k *sink) offer(ctx context.Context, order *owner.Request, brought cursor.R
 		err = k.start(ctx, order, now)
 	}
 	settled := func(now clock.Time) bool {
-		if g.expectsStage(now) || errors.Is(err, steer.ErrMeasuring) && g.owner.Measuring() {
+		if g.expectsStage(now) || errors.Is(err, placement.ErrMeasuring) && g.owner.Measuring(k) {
 			return false
 		}
 		try(now)
-		return !errors.Is(err, steer.ErrMeasuring)
+		return !errors.Is(err, placement.ErrMeasuring)
 	}
 	early := false
 	order.Patient = true

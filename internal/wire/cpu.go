@@ -25,6 +25,11 @@ type CPU struct {
 	Stopped bool
 	// Stalled means that it was so at least once.
 	Stalled bool
+
+	// EnginePercent is for how much of its engine's time it has had or wanted a core, over the last seconds of work.
+	EnginePercent uint8
+	// FirstCore is the low bits of the first core that it may use. It tells apart stages that are pinned to their own.
+	FirstCore uint8
 }
 
 // Short reports whether the process wants much more CPU than it gets.
@@ -33,6 +38,7 @@ func (m CPU) Short() bool { return m.Queued || m.Stopped }
 func (m *CPU) fields(c *codec.Codec) {
 	c.Float(&m.Used)
 	c.Float(&m.Waited)
-	c.Bool(&m.Queued)
-	c.Flags(&m.Stopped, &m.Stalled)
+	c.Flags(&m.Queued, &m.Stopped, &m.Stalled)
+	c.Byte(&m.EnginePercent)
+	c.Byte(&m.FirstCore)
 }

@@ -96,6 +96,9 @@ const (
 	kindTurnSent
 	kindPrecedent
 	kindFindings
+	kindClaim
+	kindClaimed
+	kindUnclaim
 )
 
 var makers = [...]func() Message{
@@ -117,6 +120,7 @@ var makers = [...]func() Message{
 	kindPassed:    maker[Passed],
 	kindIdleTurns: maker[IdleTurns], kindCopyTurn: maker[CopyTurn], kindTurnSent: maker[TurnSent],
 	kindPrecedent: maker[Precedent], kindFindings: maker[Findings],
+	kindClaim: maker[Claim], kindClaimed: maker[Claimed], kindUnclaim: maker[Unclaim],
 }
 
 func maker[T any, P interface {

@@ -59,12 +59,16 @@ func TestKnownBatchLogprobsLockOutPriority(t *testing.T) {
 	known.Fails(t, "batch-logprobs-lock-out-priority", play(t, "batch-logprobs-lock-out-priority"))
 }
 
-func TestKnownBurstOverbooksPrompts(t *testing.T) {
-	known.Fails(t, "burst-overbooks-prompts", play(t, "burst-overbooks-prompts"))
+func TestBurstOverbooksPrompts(t *testing.T) {
+	if err := play(t, "burst-overbooks-prompts"); err != nil {
+		t.Fatal(err)
+	}
 }
 
-func TestKnownBurstOverfillsSharedCores(t *testing.T) {
-	known.Fails(t, "burst-overfills-shared-cores", play(t, "burst-overfills-shared-cores"))
+func TestBurstOverfillsSharedCores(t *testing.T) {
+	if err := play(t, "burst-overfills-shared-cores"); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestKnownPausedGatewayWaitsLongAtPeak(t *testing.T) {

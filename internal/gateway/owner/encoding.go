@@ -7,7 +7,7 @@ import (
 
 // This file lets a request pass from one gateway to another.
 
-// Fields writes or reads a request, all but Patient: only the gateway that has the client can wait.
+// Fields writes or reads a request, all but Patient: each gateway has its own time to wait.
 func (r *Request) Fields(c *codec.Codec) {
 	codec.List(c, &r.Prompt, (*codec.Codec).Uint32)
 	codec.List(c, &r.Seen, (*codec.Codec).Uint32)

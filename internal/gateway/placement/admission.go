@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -38,6 +39,10 @@ var (
 	ErrTooLarge    = errors.New("the request needs more memory than any stage has")
 )
 
+// ErrMeasuring is not a refusal. A patient request gets it in place of one that would rest on a guess,
+// and while its claims are unanswered.
+var ErrMeasuring = errors.New("it is not known yet whether there is room")
+
 // OverloadedError is an [ErrOverloaded] with its cause, and a guess at when there will be room.
 type OverloadedError struct {
 	Cause      string
@@ -63,6 +68,13 @@ var (
 	tokenLimit   = &limit{cause: "runs all the generations that it can", lasts: time.Second}
 	exposedLimit = &limit{cause: "holds more uncopied state than its peers could rebuild in time", lasts: time.Second}
 )
+
+func (f *Fleet) refusal(stage int, full *limit) *OverloadedError {
+	return &OverloadedError{
+		Cause:      fmt.Sprintf("every replica of stage %d %s", stage, full.cause),
+		RetryAfter: full.lasts, Spacing: full.takes / time.Duration(max(len(f.columns[stage]), 1)), Guessed: full.guessed,
+	}
+}
 
 // idleInterval is the time between two tokens on an idle pipeline of such holders.
 func (f *Fleet) idleInterval(h *Holder) time.Duration {
@@ -102,11 +114,15 @@ func fewLive(leeway float64) int { return stretched(stretched(minLive, leeway), 
 
 // Charge adds work that a holder's last report could not know of.
 func Charge(h *Holder, bytes int64, positions int) {
-	r, own := &h.Report, timeFor(h, positions)
-	r.Reserved += bytes
-	r.Backlog += own
-	for size := wire.PromptSize(own); size < len(r.Waits); size++ {
-		r.Waits[size] += own
+	own := timeFor(h, positions)
+	h.Report.Reserved += bytes
+	chargePrompts(h, wire.PromptSize(own), own)
+}
+
+func chargePrompts(h *Holder, size int, work time.Duration) {
+	h.Report.Backlog += work
+	for ; size < wire.PromptSizes; size++ {
+		h.Report.Waits[size] += work
 	}
 }
 
@@ -136,6 +152,11 @@ func (f *Fleet) unmeasuredWait(h *Holder, live, positions int) time.Duration {
 		}
 	}
 	return time.Duration(live*positions) * cmp.Or(h.Report.WarmUpPace, untriedPace)
+}
+
+// likelyTime is timeFor, or a guess at it.
+func (f *Fleet) likelyTime(h *Holder, positions int) time.Duration {
+	return max(timeFor(h, positions), f.unmeasuredWait(h, 1, positions))
 }
 
 // Measuring reports whether a holder has work, and does not know yet what that costs.
@@ -181,5 +202,5 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 	if excess := f.excessWait(h, request, positions, now); excess > 0 {
 		return &limit{cause: "has too many prompts waiting", lasts: excess, takes: timeFor(h, positions), guessed: Measuring(h)}
 	}
-	return nil
+	return f.coresAdmit(h, request, positions, now)
 }

@@ -94,8 +94,9 @@ type Fleet struct {
 	// orphansUntil is when a holder will have rebuilt what other gateways have probably sent it.
 	orphansUntil map[*Holder]clock.Time
 
-	headroom  []headroom // by stage, as of countedAt
-	costs     []costs    // likewise
+	headroom  []headroom            // by stage, as of countedAt
+	costs     []costs               // likewise
+	pools     map[coreSet]*corePool // likewise as of then
 	counted   bool
 	countedAt clock.Time
 

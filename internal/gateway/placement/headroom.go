@@ -194,6 +194,7 @@ func (f *Fleet) recount(maxAge time.Duration, now clock.Time) {
 		f.learnCosts(stage, measured)
 		learnSpeeds(measured, min(now-f.countedAt, time.Second))
 	}
+	f.countPools()
 	f.counted, f.countedAt = true, now
 }
 
@@ -266,7 +267,7 @@ func (f *Fleet) keepsHeadroom(h *Holder, request *Request) *limit {
 	if room.domains == 0 { // every holder is suspect, and most will answer a moment later
 		return nil
 	}
-	unused := room.usable.bytes - room.used.bytes - room.gaps(bytes)
+	unused := room.unused(bytes)
 	spare := times(room.usable.bytes, request.spare())
 	// Peers' reports can be seconds old, so each holder also stops once it has its own part.
 	own, part := f.claimed(h), times(room.usable.bytes, float64(h.Report.Memory)/float64(max(room.capacity.bytes, 1)))
@@ -286,6 +287,9 @@ func (f *Fleet) keepsHeadroom(h *Holder, request *Request) *limit {
 	}
 	return nil
 }
+
+// unused is the memory that is left for a generation of some bytes.
+func (r *headroom) unused(bytes int64) int64 { return r.usable.bytes - r.used.bytes - r.gaps(bytes) }
 
 // gaps is the memory that the survivors could not use, if all generations were of the average size with one
 // more of some bytes. Each survivor but the last would be left with less than one of them.

@@ -92,6 +92,14 @@ func (r *Request) Left(h *Holder) int {
 	return r.Known
 }
 
+// ToCompute is the positions that a holder of its route would compute.
+func (r *Request) ToCompute(h *Holder) int {
+	if h.Stage < len(r.Warm) && r.Warm[h.Stage] == h {
+		return r.LeftIfWarm()
+	}
+	return r.Left(h)
+}
+
 func (f *Fleet) bytes(stage, positions int) int64 { return wire.Reservation(f.spec, stage, positions) }
 
 // most is the memory that a request can grow to at a stage.
@@ -327,10 +335,7 @@ func (f *Fleet) anyHolder(stage int, zone string, request *Request, now clock.Ti
 	case best != nil && (best.Verdict == health.Serving || full == nil): // work that an unwell holder took would soon move to the full ones
 		return best, nil
 	case full != nil:
-		return nil, &OverloadedError{
-			Cause:      fmt.Sprintf("every replica of stage %d %s", stage, full.cause),
-			RetryAfter: full.lasts, Spacing: full.takes / time.Duration(len(f.columns[stage])), Guessed: full.guessed,
-		}
+		return nil, f.refusal(stage, full)
 	case answers && !fits:
 		return nil, fmt.Errorf("%w: %d positions take %d MiB at stage %d", ErrTooLarge, request.Positions, f.most(stage, request)>>20, stage)
 	case len(f.columns[stage]) > 0:

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -19,6 +20,9 @@ import (
 // them beyond a cut, and a stream may go on beside its resume for at most 2 s.
 const frontSilence = 1800 * time.Millisecond
 
+// measuringTime is how long a new request may wait here to learn whether there is room.
+const measuringTime = answerTime / 2
+
 var errDeclined = &placement.OverloadedError{Cause: "the gateways of its cell are late or draining", RetryAfter: time.Second}
 
 // front is another gateway, while this one runs generations for it.
@@ -26,7 +30,8 @@ type front struct {
 	relay   *Relay
 	link    *link.Session
 	guests  map[uint64]*guest
-	leaving bool // some guest is
+	offers  []*offer // that wait to be admitted
+	leaving bool     // some guest is
 	// quiet is how long this process has run since it last heard anything. The link's own count begins anew at each pause.
 	quiet time.Duration
 }
@@ -38,6 +43,13 @@ type guest struct {
 	generation *owner.Generation
 	leaving    bool
 	toldAt     clock.Time // the latest progress that the front knows of
+}
+
+// offer is a front's request, until it has its answer.
+type offer struct {
+	*guest
+	run
+	patientUntil clock.Time
 }
 
 // SetDraining says whether the generations of other gateways are to be handed back to them, and no more taken.
@@ -60,14 +72,15 @@ func (r *Relay) hearFront(s *link.Session, number uint64, m message, now clock.T
 	case *find:
 		r.findFor(s, number, m, now)
 	case *run:
-		if err := r.host(s, number, m, now); err != nil {
-			r.coder.send(s, number, &ended{outcome: outcomeOf(err)})
-		}
+		r.host(s, number, m, now)
 	case *handOff:
 		if g != nil {
 			g.leaving, g.front.leaving = true, true
 		}
 	case *cancel:
+		if f, known := s.User.(*front); known {
+			f.offers = slices.DeleteFunc(f.offers, func(o *offer) bool { return o.number == number })
+		}
 		if g != nil {
 			g.generation.Relayed = false // the front has no more use for it
 			r.cell.Cancel(g.generation, m.outcome.err(), now)
@@ -78,21 +91,36 @@ func (r *Relay) hearFront(s *link.Session, number uint64, m message, now clock.T
 	return nil
 }
 
-func (r *Relay) host(s *link.Session, number uint64, m *run, now clock.Time) (err error) {
-	if r.draining || now > m.until {
-		return errDeclined
-	}
+func (r *Relay) host(s *link.Session, number uint64, m *run, now clock.Time) {
 	f, known := s.User.(*front)
 	if !known {
 		f = &front{relay: r, link: s, guests: map[uint64]*guest{}}
 		s.User, r.fronts = f, append(r.fronts, f)
 	}
-	g := &guest{front: f, number: number, toldAt: now}
-	if g.generation, err = r.cell.Host(&m.request, g, now); err == nil {
-		f.guests[number], g.generation.Relayed = g, true
-		g.send(&accepted{})
+	o := &offer{&guest{front: f, number: number}, *m, min(now+measuringTime, m.until-2*lookEvery)}
+	if !r.answer(o, now) {
+		f.offers = append(f.offers, o)
 	}
-	return err
+}
+
+// answer accepts or refuses a request, and reports whether it could.
+func (r *Relay) answer(o *offer, now clock.Time) bool {
+	var err error = errDeclined
+	if !r.draining && now <= o.until {
+		o.request.Patient = now < o.patientUntil && o.request.Earlier.Generation == 0 && !o.request.Resumed
+		o.toldAt = now
+		o.generation, err = r.cell.Host(&o.request, o.guest, now)
+	}
+	switch {
+	case errors.Is(err, placement.ErrMeasuring):
+		return false
+	case err != nil:
+		o.send(&ended{outcome: outcomeOf(err)})
+	default:
+		o.front.guests[o.number], o.generation.Relayed = o.guest, true
+		o.send(&accepted{})
+	}
+	return true
 }
 
 func (r *Relay) watchFronts(passed time.Duration, now clock.Time) {
@@ -101,8 +129,9 @@ func (r *Relay) watchFronts(passed time.Duration, now clock.Time) {
 			f.quiet = 0
 		}
 		f.quiet += min(passed, f.link.Silence(now))
+		f.offers = slices.DeleteFunc(f.offers, func(o *offer) bool { return r.answer(o, now) })
 		switch {
-		case len(f.guests) == 0:
+		case len(f.guests)+len(f.offers) == 0:
 			r.loseFront(f, now)
 		case f.quiet > frontSilence:
 			f.link.Close()

@@ -40,9 +40,6 @@ const (
 	manyRefusals  = 3
 )
 
-// ErrMeasuring is not a refusal. A patient request gets it in place of one that would rest on a guess.
-var ErrMeasuring = errors.New("it is not known yet whether there is room")
-
 type admission struct {
 	accepted, refusedNoStage, refusedOverloaded uint64
 
@@ -53,7 +50,7 @@ type admission struct {
 	burst                float64 // likewise, by a queue that may be a hiccup
 	inbound, outbound    pace.Standing
 	observedAt, queuedAt clock.Time
-	guessedAt            clock.Time // when a request last got ErrMeasuring
+	guessedAt            clock.Time // when a request last got placement.ErrMeasuring
 
 	refusals float64 // recent ones, for load
 
@@ -148,8 +145,12 @@ func (s *Gateway) Admits(now clock.Time) error {
 	return err
 }
 
-// Measuring reports whether some engine is about to show its speed, a queue whether it stands, or the next look what is free.
-func (s *Gateway) Measuring() bool {
+// Measuring reports whether the request of a sink should go on waiting: its claims are about to be answered, some engine is
+// about to show its speed, a queue whether it stands, or the next look what is free.
+func (s *Gateway) Measuring(sink owner.Sink) bool {
+	if c := s.claims.bySink[sink]; c != nil {
+		return c.awaited && !c.meetsUnwell()
+	}
 	return s.tickedAt <= s.admission.guessedAt || s.holdsBurst() || slices.ContainsFunc(s.view.listed, func(l *listing) bool { return l.Verdict == health.Serving && placement.Measuring(&l.Holder) })
 }
 
@@ -188,6 +189,14 @@ func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.
 
 // Generate accepts a request or refuses it.
 func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*owner.Generation, error) {
+	g, err := s.generate(r, sink, now)
+	if !errors.Is(err, placement.ErrMeasuring) {
+		s.settleClaims(sink, err == nil, now)
+	}
+	return g, err
+}
+
+func (s *Gateway) generate(r *owner.Request, sink owner.Sink, now clock.Time) (*owner.Generation, error) {
 	if err := s.Vouch(r.Earlier, len(r.Seen)); err != nil {
 		return nil, err
 	}
@@ -220,12 +229,15 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		request.Expected, request.Growth = positions, 0 // this cell's answers say nothing of another's
 	}
 	home, err := s.admit(&request, now)
+	if err == nil {
+		home, err = s.confirm(&request, home, sink, r.Patient, now)
+	}
 	overloaded, _ := errors.AsType[*placement.OverloadedError](err)
 	switch {
 	case overloaded != nil && overloaded.Guessed && r.Patient:
 		a.guessedAt = now
 		s.tickBy(now+tickEvery, now)
-		return nil, ErrMeasuring
+		return nil, placement.ErrMeasuring
 	case err != nil && request.Batch: // it is expected to ask for more than there is
 		return nil, err
 	case overloaded != nil:
@@ -267,10 +279,7 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 func (s *Gateway) launch(g *owner.Generation, home *placement.Replica, request *placement.Request, now clock.Time) {
 	route := make([]*owner.Peer, len(s.admission.route))
 	for stage, h := range s.admission.route {
-		positions := request.Left(h)
-		if stage < len(request.Warm) && request.Warm[stage] == h {
-			positions = request.LeftIfWarm()
-		}
+		positions := request.ToCompute(h)
 		s.fleet.ChargeRequest(h, request, positions)
 		route[stage] = peerOf(h)
 		if request.Batch { // which gets no standbys

@@ -85,6 +85,7 @@ type Gateway struct {
 	contacts  [][]link.Peer // see relay.Cell
 	spare     spare
 	admission admission
+	claims    claims
 	ledger    blame.Ledger
 	warnings  []*wire.Warning // unsent
 	checks    checks
@@ -139,6 +140,7 @@ func New(config Config) *Gateway {
 // as a client's resume would: under new ids, from the state that stages still hold.
 func (s *Gateway) Start(links *link.Table) {
 	s.links, s.tickAt, s.unrouted = links, 0, s.Generations()
+	s.claims = newClaims()
 	s.Owner.Start(links)
 	s.health.Start(links)
 	s.Relay.Start(links)
@@ -156,6 +158,7 @@ func (s *Gateway) Tick(now clock.Time) {
 		s.tendScope(now)
 		s.tendUnrouted(now)
 		s.lookAtHolders(now)
+		s.expireClaims(now)
 	}
 	s.tendScouts(now)
 	s.Owner.Tick(now)

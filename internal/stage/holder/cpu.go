@@ -30,6 +30,10 @@ type cpuMeter struct {
 	late       time.Duration
 	lateTimers int64
 
+	// busy is the engine's total time at sampledAt. engineTime is a fading sum of it, and engineCPU the part that wanted a core.
+	busy                  time.Duration
+	engineTime, engineCPU float64
+
 	samples [cpuSamples]wire.CPU // the latest first
 	wait    time.Duration        // for a core, lately
 	shortAt clock.Time           // when the reading last showed a shortage, or 0
@@ -53,6 +57,16 @@ func (m *cpuMeter) sample(total cputime.Times, now clock.Time) (cpuWait time.Dur
 	return min(cpuWait, sampleTime)
 }
 
+// sampleEngine takes the totals of the process and its engine. It comes before sample.
+func (m *cpuMeter) sampleEngine(total cputime.Times, busy time.Duration) {
+	const memory = 3 * time.Second
+	got, worked := total.Since(m.total), max(busy-m.busy, 0)
+	keep := float64(memory) / float64(memory+worked)
+	m.engineTime = m.engineTime*keep + float64(worked)
+	m.engineCPU = m.engineCPU*keep + float64(min(got.Ran+got.Queued, worked))
+	m.busy = busy
+}
+
 // reading has the samples' mean use, and the signs that all of them show.
 func (m *cpuMeter) reading() wire.CPU {
 	all := wire.CPU{Queued: true, Stopped: true}
@@ -62,6 +76,7 @@ func (m *cpuMeter) reading() wire.CPU {
 	all.Used /= cpuSamples
 	all.Waited /= cpuSamples
 	all.Stalled = m.stalled[0] || m.stalled[1]
+	all.EnginePercent, all.FirstCore = uint8(100*m.engineCPU/max(m.engineTime, 1)), uint8(m.total.FirstCore)
 	return all
 }
 
@@ -78,7 +93,12 @@ func (h *Holder) measureCPU(now clock.Time) {
 	}
 	wasShort := m.reading().Short()
 	crowded := h.crowded(now)
-	m.wait += (m.sample(h.config.CPUTimes(), now) - m.wait) / 4
+	total, busy := h.config.CPUTimes(), h.stats.Busy
+	if h.running {
+		busy += max(now-h.job.startedAt, 0)
+	}
+	m.sampleEngine(total, busy)
+	m.wait += (m.sample(total, now) - m.wait) / 4
 	m.samples[0].Queued = m.samples[0].Queued || crowded
 	if !m.reading().Short() {
 		return

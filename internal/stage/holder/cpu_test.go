@@ -80,3 +80,21 @@ func TestOnlyTimeThatIsWithheldStartsTheCanary(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEnginesShareOfCPULeavesIdleTimeOut(t *testing.T) {
+	var m cpuMeter
+	var total cputime.Times
+	var busy, now time.Duration
+	pass := func(worked, ran time.Duration) {
+		busy, total.Ran, now = busy+worked, total.Ran+ran, now+time.Second
+		m.sampleEngine(total, busy)
+		m.sample(total, now)
+	}
+	pass(time.Second, 250*time.Millisecond)
+	for range 1000 {
+		pass(0, 10*time.Millisecond)
+	}
+	if got := m.reading().EnginePercent; got != 25 {
+		t.Errorf("got %d%%, want 25%%", got)
+	}
+}

@@ -104,15 +104,16 @@ type Holder struct {
 	// Likewise for wire.SumsTokens.
 	sumsTokens, sourceSumsTokens bool
 
-	owners    []*owner
-	warnings  []relayedWarning
-	bindings  []*binding
-	byID      ids.Map[binding]
-	early     []*feed    // subscriptions that came before their source's Bind
-	fetching  []*binding // waiting for the store
-	congested flow.Waiting[*binding]
-	refilling []*binding // whose readers need forgotten outputs
-	refills   uint64     // how many there have been
+	owners     []*owner
+	roomClaims []*roomClaim // the oldest first
+	warnings   []relayedWarning
+	bindings   []*binding
+	byID       ids.Map[binding]
+	early      []*feed    // subscriptions that came before their source's Bind
+	fetching   []*binding // waiting for the store
+	congested  flow.Waiting[*binding]
+	refilling  []*binding // whose readers need forgotten outputs
+	refills    uint64     // how many there have been
 
 	owingNotes []*binding // to their resumes
 	savedNotes savedNotes
@@ -251,6 +252,10 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Bind:
 		m.Sampling.Fields = model.Fields(payload)
 		return h.bind(h.ownerOf(s, now), m, now)
+	case *wire.Claim:
+		h.takeClaim(h.ownerOf(s, now), m, now)
+	case *wire.Unclaim:
+		h.takeUnclaim(h.ownerOf(s, now), m)
 	case *wire.Locate:
 		h.locate(h.ownerOf(s, now), m, now)
 	case *wire.Introductions:

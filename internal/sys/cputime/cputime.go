@@ -15,6 +15,8 @@ type Times struct {
 	// Only Linux counts these.
 	Queued time.Duration
 	Waits  int64
+	// FirstCore is no total, but the lowest of the cores on which they are spent. Only Linux knows it.
+	FirstCore int
 }
 
 // Read returns the present totals. It takes some microseconds, and is safe for concurrent use.
@@ -23,7 +25,7 @@ func Read() Times {
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it cannot fail
 	ran := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	times := readRunQueue(ran)
-	times.Ran = ran
+	times.Ran, times.FirstCore = ran, firstCore()
 	return times
 }
 

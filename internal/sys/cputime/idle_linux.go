@@ -32,6 +32,17 @@ func Idle() time.Duration {
 	return lastIdle.total
 }
 
+var firstCore = sync.OnceValue(func() (core int) {
+	var allowed unix.CPUSet
+	if unix.SchedGetaffinity(0, &allowed) != nil || allowed.Count() == 0 {
+		return 0
+	}
+	for !allowed.IsSet(core) {
+		core++
+	}
+	return core
+})
+
 func readIdle() time.Duration {
 	var allowed unix.CPUSet
 	stat, err := os.ReadFile("/proc/stat")

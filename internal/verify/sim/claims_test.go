@@ -1,23 +1,142 @@
 package sim
 
 import (
+	"errors"
 	"testing"
+	"time"
 
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
-// The old binding becomes a copy. If it stayed in line for memory, it would be dropped to make way for itself.
-func TestAHandoverOfAStreamThatWaitsForMemoryLeaksNone(t *testing.T) {
+// applicant offers one request as baton.Gateway.Generate does, which waits a little to learn whether there is room.
+type applicant struct {
+	deafSink
+	request    owner.Request
+	sentAt     clock.Time
+	answeredIn time.Duration
+	accepted   bool
+}
+
+func (s *script) apply(gateway *process, prompt []uint32, tokens int) *applicant {
+	a := &applicant{request: owner.Request{Prompt: prompt, MaxTokens: tokens, Patient: true}, sentAt: s.now}
+	a.gateway = gateway
+	owner.NameRequest(&a.request, s.spec, true)
+	s.requested[0] = true
+	gateway.turn(func(now clock.Time) { a.offer(&a.request, a, now) })
+	return a
+}
+
+func (a *applicant) Answered(err error) {
+	w := a.gateway.world
+	if a.accepted, a.answeredIn = err == nil, w.now-a.sentAt; errors.Is(err, placement.ErrMeasuring) {
+		w.after(8*time.Millisecond+w.upTo(4*time.Millisecond), func() { a.gateway.turn(a.tryAgain) })
+	}
+}
+
+func (a *applicant) tryAgain(now clock.Time) {
+	if a.request.Patient = now-a.sentAt < 800*time.Millisecond; a.request.Patient && a.gateway.owner.Measuring(a) {
+		a.Answered(placement.ErrMeasuring)
+	} else {
+		a.Answered(a.StartHere(&a.request, now))
+	}
+}
+
+// burst gives every gateway some requests, with a gap between any two, and counts those that are accepted.
+func (s *script) burst(each int, gap time.Duration, prompt func() []uint32) (accepted int) {
+	var all []*applicant
+	for _, p := range s.processes {
+		for i := 0; p.owner != nil && i < each; i++ {
+			all = append(all, s.apply(p, prompt(), 10))
+			if gap > 0 {
+				s.runFor(gap)
+			}
+		}
+	}
+	s.runFor(time.Second)
+	for _, a := range all {
+		if a.accepted {
+			accepted++
+		}
+	}
+	return accepted
+}
+
+func (s *script) promptsOf(length int) func() []uint32 {
+	return func() []uint32 { return randomPrompt(s.random, length) }
+}
+
+func TestManyGatewaysAdmitAsManyPromptsAsOne(t *testing.T) {
 	t.Parallel()
-	s := newScript(t, replicas(1), standbys, func(s *setup) { s.stages, s.stateBytes = 1, 256 })
-	s.request(30, 100)
-	c := s.request(10, 100)
-	full := s.at(c, 0)
-	s.join(1)
-	s.awaitTokens(c, 54) // its first chunk is full
-	full.holder.SetMemory(full.holder.ClaimedBytes() * 9 / 8)
-	s.await("a wait for memory", func() bool { return s.now-c.tokenAt > 3*s.stepDelay/2 })
-	s.gateway().turn(func(now clock.Time) { s.gateway().owner.HandOver(c.stream.generation, 0, "it was slow", true, now) })
-	s.verdict()
-	s.expect(full.holder.ClaimedBytes() == 0, "measured: %d bytes are lost", full.holder.ClaimedBytes())
+	for _, length := range []int{100, 500, 2000} {
+		admitted := func(gateways int, gap time.Duration) int {
+			s := costly(t, replicas(2), func(s *setup) { s.gateways, s.keepTurns = gateways, 0 })
+			for range 8 {
+				s.request(200, 2)
+			}
+			s.awaitClients()
+			s.runFor(5 * time.Second)
+			return s.burst(144/gateways, gap, s.promptsOf(length))
+		}
+		// Reports count the standbys of long prompts too, so fewer get in if they come one by one.
+		one, spaced, many := admitted(1, 0), admitted(1, 3*time.Millisecond), admitted(12, 0)
+		measured(t, "of prompts of %d ms, one gateway accepted %d, or %d one by one, and twelve %d", length, one, spaced, many)
+		if 4*many > 5*one || 4*many < 3*min(one, spaced) {
+			t.Errorf("of prompts of %d ms, one gateway accepted %d and twelve %d", length, one, many)
+		}
+	}
+}
+
+func TestOnlyOneGatewayGivesTheLastPlaceAway(t *testing.T) {
+	t.Parallel()
+	for _, gateways := range []int{2, 4, 12} {
+		for _, each := range []int{1, 2, 5, 30} {
+			s := costly(t, replicas(3), func(s *setup) {
+				s.stages, s.gateways, s.memory, s.cost, s.stepDelay, s.keepTurns = 1, gateways, 24<<20, time.Microsecond, time.Second, 0
+			})
+			length := int(float64(s.memory*15/16)/(float64(each)+0.7))/int(wire.PositionBytes(s.spec, 0)) - 20
+			accepted := s.burst(each, 0, s.promptsOf(length)) + s.burst(each, 0, s.promptsOf(length))
+			measured(t, "%d gateways accepted %d, where %d fit", gateways, accepted, 2*each)
+			if accepted > 2*each || accepted < 2*each-each/2 {
+				t.Errorf("%d gateways accepted %d, where %d fit", gateways, accepted, 2*each)
+			}
+		}
+	}
+}
+
+func TestAFrozenHolderDelaysAClaimOnlyUntilItIsSuspected(t *testing.T) {
+	t.Parallel()
+	for frozen := range 2 {
+		s := costly(t, replicas(2), oneStage, func(s *setup) { s.gateways = 4 })
+		s.runFor(3 * time.Second)
+		s.freezeFor(s.processes[frozen], betweenTurns, 5*time.Second)
+		all := []*applicant{s.apply(s.gateway(), randomPrompt(s.random, 900), 1), s.apply(s.processes[5], randomPrompt(s.random, 900), 1)}
+		s.runFor(time.Second)
+		for _, a := range all {
+			s.expect(a.accepted && a.answeredIn < 500*time.Millisecond, "accepted: %v, after %v", a.accepted, a.answeredIn)
+		}
+	}
+}
+
+// The fronts are full, so each sends its burst on to the other cells.
+func TestRelayedRequestsClaimTheirRoom(t *testing.T) {
+	s := newCells(t, func(s *setup) { s.gateways, s.cost, s.maxPositions, s.keepTurns = 18, time.Millisecond, 4000, 0 })
+	s.burst(2, 20*time.Millisecond, s.promptsOf(100))
+	s.runFor(10 * time.Second)
+	for range 2 {
+		for _, p := range s.gatewaysOf(1) {
+			for range 20 {
+				s.apply(p, randomPrompt(s.random, 900), 1)
+			}
+		}
+		s.runFor(350 * time.Millisecond)
+	}
+	total := 0
+	for _, p := range s.stagesOf(2) {
+		total += p.holder.Live()
+		s.expect(p.holder.Live() <= 4, "%v has %d prompts of 0.9 s", p, p.holder.Live())
+	}
+	s.expect(total >= 12, "the other cell's stages have only %d prompts", total)
 }

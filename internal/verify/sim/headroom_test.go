@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -130,13 +128,4 @@ func TestGatewaysShareTheRoomInABurst(t *testing.T) {
 			}
 		}
 	}
-}
-
-// A gateway accepts without asking anyone, so only a round trip before each acceptance could prevent this.
-func TestKnownGatewaysEachGiveTheLastPlaceAway(t *testing.T) {
-	var verdict error
-	if beyond := beyondSurvivors(t, 4, 5); beyond > 0 {
-		verdict = fmt.Errorf("%d requests too many were accepted", beyond)
-	}
-	known.Fails(t, "burst-overbooks-survivors", verdict)
 }

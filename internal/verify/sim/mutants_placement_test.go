@@ -35,7 +35,7 @@ var placementMutants = []policyMutant{
 		{"gateway/placement/fleet.go", "if !f.ByName {", "if false {"},
 	}},
 	{"gaps at survivors", "TestGatewaysShareTheRoomInABurst", []patch{
-		{"gateway/placement/headroom.go", " - room.gaps(bytes)", ""},
+		{"gateway/placement/headroom.go", " - r.gaps(bytes)", ""},
 	}},
 	{"other gateways' bursts", "TestGatewaysShareTheRoomInABurst", []patch{
 		{"gateway/placement/headroom.go", "case room.added > 0 &&", "case false &&"},
