@@ -228,6 +228,9 @@ func (s *Gateway) generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		request.Contested, request.Leeway = true, overflowLeeway
 		request.Expected, request.Growth = positions, 0 // this cell's answers say nothing of another's
 	}
+	if c := s.claims.bySink[sink]; c != nil { // refusals of those that came after it do not count against it
+		request.Overload = c.request.Overload
+	}
 	home, err := s.admit(&request, now)
 	if err == nil {
 		home, err = s.confirm(&request, home, sink, r.Patient, now)
