@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"fernhollow.example/baton/model"
 )
 
 // withRoom returns a function that reports whether a gateway with so many bytes for what requests keep accepts
@@ -54,6 +56,16 @@ func TestStreamsOfOneDocumentPayForItOnce(t *testing.T) {
 	accepts, document := withRoom(t, 16<<10), strings.TrimSuffix(longPrompt(), `"`)
 	for question := range 8 {
 		wantSame(t, accepts(fmt.Sprint(document, question, `"`)), true)
+	}
+}
+
+// Each is an inexact model's whole answer of 12,000 tokens, with 20 log-probabilities.
+func TestAGatewayWithMoreMemoryTakesMoreLogprobs(t *testing.T) {
+	c := completion{}
+	c.MaxTokens, c.logprobs, c.topLogprobs = 12000, true, 20
+	each := int64(c.mostLogprobBytes(&model.Spec{Inexact: true}))
+	if small, large := logprobsBudget(2<<30)/each, logprobsBudget(32<<30)/each; small > 100 || large < 500 {
+		t.Errorf("2 GiB take %d, and 32 GiB %d", small, large)
 	}
 }
 

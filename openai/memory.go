@@ -14,14 +14,16 @@ const (
 	// keptBudget bounds that, with as much again for resumes. The first keptAllowance bytes of each request are outside it.
 	keptBudget    = 256 << 20
 	keptAllowance = 32 << 10
-	// logprobsBudget likewise bounds the log-probabilities that running requests may come to keep.
-	logprobsBudget = 512 << 20
 
 	// A token's log-probabilities are kept as its note, and for an unstreamed reply as a score too.
 	noteOverhead  = int(unsafe.Sizeof(""))
 	scoreOverhead = int(unsafe.Sizeof(score{}))
 	logprobBytes  = int(unsafe.Sizeof(model.Logprob{}))
 )
+
+// logprobsBudget likewise bounds the log-probabilities that running requests may come to keep, given the gateway's memory.
+// With as much again for resumes, and the collector's room, they can take half of it.
+func logprobsBudget(memory uint64) int64 { return max(int64(memory/8), 512<<20) }
 
 var (
 	errKeepsTooMuch    = overloaded("this API key's running requests and unread replies hold too much of the gateway's memory")
@@ -69,7 +71,8 @@ func (s *Server) reserveMemory(c *completion, account *account) error {
 func (s *Server) reserveIn(c *completion, account *account, kept, logprobs *pool) error {
 	by := payer{kept, account.holder(), c.Tier == baton.Batch && kept == s.kept.common}
 	c.memory, c.forecast = by.open(keptAllowance), payer{logprobs, by.holder, by.batch}.open(0)
-	if !c.forecast.Reserve(c.mostLogprobBytes(&s.spec)) {
+	_, budget := logprobs.Usage()
+	if !c.forecast.Reserve(min(c.mostLogprobBytes(&s.spec), int(budget/3))) { // so that any size gets in
 		return errTooManyLogprobs
 	}
 	parts, fit := s.prefixes.take(c.Prompt, by)
@@ -93,7 +96,7 @@ func (c *completion) mostLogprobBytes(spec *model.Spec) int {
 	if !c.stream {
 		each += scoreOverhead + c.topLogprobs*logprobBytes
 	}
-	return min((c.MaxTokens-len(c.Seen))*each, logprobsBudget/3) // so that any size gets in
+	return (c.MaxTokens - len(c.Seen)) * each
 }
 
 // chargeRelay has a completion that runs in another cell pay for its own copy of the prompt.

@@ -29,6 +29,7 @@ import (
 	"fernhollow.example/baton/internal/http/requestid"
 	"fernhollow.example/baton/internal/http/responses"
 	"fernhollow.example/baton/internal/http/statuses"
+	"fernhollow.example/baton/internal/sys/tuning"
 	"fernhollow.example/baton/model"
 )
 
@@ -111,7 +112,7 @@ func NewServer(config Config) *Server {
 		access:      newAccess(config.APIKeys, issued),
 		bodies:      newBodies(spec.MaxPositions),
 		kept:        resource{newPool(keptBudget), newPool(keptBudget)},
-		logprobs:    resource{newPool(logprobsBudget), newPool(logprobsBudget)},
+		logprobs:    resource{newPool(logprobsBudget(tuning.Memory())), newPool(logprobsBudget(tuning.Memory()))},
 		prefixes:    prefixes{seed: maphash.MakeSeed(), parts: map[partName]*part{}},
 		connections: newConnections(logger),
 		intake:      newIntake(),

@@ -34,13 +34,14 @@ func (t *Tier) Fields(c *codec.Codec) {
 type BatchLoad struct {
 	// Live counts the current bindings of all owners. Report.Others includes them.
 	Live int
-	// Reserved and Backlog are as in [Report], whose own figures leave batch work out.
-	Reserved int64
-	Backlog  time.Duration
+	// Reserved, Extras and Backlog are as in [Report], whose own figures leave batch work out.
+	Reserved, Extras int64
+	Backlog          time.Duration
 }
 
 func (l *BatchLoad) fields(c *codec.Codec) {
 	c.Count(&l.Live)
 	c.Int64(&l.Reserved)
+	c.Int64(&l.Extras)
 	c.Span(&l.Backlog)
 }

@@ -18,7 +18,7 @@ type quietLink struct{}
 func (quietLink) Running() int                     { return 0 }
 func (quietLink) Bound() bool                      { return false }
 func (quietLink) Awaited() bool                    { return false }
-func (quietLink) FieldBytes() int                  { return 0 }
+func (quietLink) FieldBytes(bool) int              { return 0 }
 func (quietLink) Revoked() bool                    { return false }
 func (quietLink) PermitEnd() clock.Time            { return 0 }
 func (quietLink) Silence(clock.Time) time.Duration { return 0 }

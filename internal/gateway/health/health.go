@@ -46,8 +46,8 @@ type Link interface {
 	Running() int
 	// Bound reports whether it has any binding of the gateway's, if only a standby.
 	Bound() bool
-	// FieldBytes is the size of their fields.
-	FieldBytes() int
+	// FieldBytes is the size of their fields, with or without those of batch work.
+	FieldBytes(withBatch bool) int
 	// Awaited reports whether a poll is unanswered, and Revoked whether the holder is about to lose its work.
 	Awaited() bool
 	Revoked() bool

@@ -311,7 +311,7 @@ func (o *Owner) forget(b *Binding, now clock.Time) {
 		return
 	}
 	p.running--
-	p.fieldBytes -= len(b.generation.sampling.Fields)
+	p.countFields(b.generation, -1)
 	if b.phase != serving {
 		p.leaving--
 	}

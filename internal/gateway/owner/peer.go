@@ -35,8 +35,8 @@ type Peer struct {
 	bindings []*Binding
 	// running counts the current bindings, leaving those of them that are being handed over, and
 	// copies the spares that are catching up, on this holder or from it.
-	running, leaving, copies int
-	fieldBytes               int // of the current bindings
+	running, leaving, copies    int
+	fieldBytes, batchFieldBytes int // of all current bindings, and of the batch work among them
 
 	awaited   bool // it has been polled, and has not answered
 	held      bool
@@ -53,8 +53,20 @@ func (p *Peer) Running() int { return p.running }
 // Bound reports whether the peer has any binding.
 func (p *Peer) Bound() bool { return len(p.bindings) > 0 }
 
-// FieldBytes is the size of the current bindings' fields.
-func (p *Peer) FieldBytes() int { return p.fieldBytes }
+// FieldBytes is the size of the current bindings' fields, with or without those of batch work.
+func (p *Peer) FieldBytes(withBatch bool) int {
+	if withBatch {
+		return p.fieldBytes
+	}
+	return p.fieldBytes - p.batchFieldBytes
+}
+
+func (p *Peer) countFields(g *Generation, sign int) {
+	p.fieldBytes += sign * len(g.sampling.Fields)
+	if g.tier == wire.Batch {
+		p.batchFieldBytes += sign * len(g.sampling.Fields)
+	}
+}
 
 // Leaving is the number of current bindings that are being handed over.
 func (p *Peer) Leaving() int { return p.leaving }
@@ -138,7 +150,7 @@ func (o *Owner) startRunning(b *Binding, now clock.Time) {
 	p.running++
 	o.noteMaker(b)
 	o.offerNotes(b)
-	p.fieldBytes += len(b.generation.sampling.Fields)
+	p.countFields(b.generation, +1)
 	if p.running == 1 && p.link != nil && p.link.Greeted() {
 		o.grant(p, now)
 	}

@@ -30,30 +30,39 @@ func extrasLimit(request *Request) *limit {
 	return &limit{cause: "lacks the memory for this request's fields and notes", lasts: time.Second, guessed: request.Extras.Notes > 0}
 }
 
+// extrasBeside is the weight of the fields and notes at a holder that would not make way for a request.
+func extrasBeside(h *Holder, request *Request) int64 {
+	if request.Batch {
+		return h.Report.Extras + h.Report.Batch.Extras
+	}
+	return h.Report.Extras
+}
+
 // extrasFit reports whether a holder's fields and notes, with those of a request, would fit its peers after its loss,
 // or itself if it has none. A disk is no help with them, so the longest generation must also fit beside them.
 func (f *Fleet) extrasFit(h *Holder, request *Request) bool {
 	r, weight, own := &h.Report, request.Extras.Weight(f.spec, h.Stage), f.longest(h.Stage, request)
-	heavy, long := weight > 3*fewFieldBytes && r.Extras+weight > r.Memory/trifleShare, own > r.Memory/2
+	others := extrasBeside(h, request)
+	heavy, long := weight > 3*fewFieldBytes && others+weight > r.Memory/trifleShare, own > r.Memory/2
 	if !heavy && !long {
 		return true
 	}
 	var heaviest, longest int64
 	for _, peer := range f.columns[h.Stage] { // also one that has just gone, whose work is on its way
-		heaviest, longest = max(heaviest, peer.Report.Extras), max(longest, peer.Report.Longest)
+		heaviest, longest = max(heaviest, extrasBeside(peer, request)), max(longest, peer.Report.Longest)
 	}
 	lost, left := f.loss(h)
 	afterLoss := func(weight int64) int64 { return weight * int64(lost+max(left, 0)) / int64(max(left, 1)) }
 	fitsBeside := func(bytes, weight int64) bool { return bytes <= r.Memory/2 || bytes+afterLoss(weight)/2 <= r.Memory }
 	switch {
-	case long && !fitsBeside(own, heaviest), heavy && !fitsBeside(longest, r.Extras+weight):
+	case long && !fitsBeside(own, heaviest), heavy && !fitsBeside(longest, others+weight):
 		return false
-	case !heavy || r.Extras <= r.Memory/trifleShare: // so that any size gets in
+	case !heavy || others <= r.Memory/trifleShare: // so that any size gets in
 		return true
 	}
 	// Once it is in, it counts at its longest until its first token. So a low guess lets in only one too many.
 	likely := wire.Extras{Fields: request.Extras.Fields, Notes: cmp.Or(request.LikelyNotes, request.Extras.Notes)}
-	return afterLoss(r.Extras+likely.Weight(f.spec, h.Stage)) <= times(r.Memory, 1-spareMemory*request.blame())
+	return afterLoss(others+likely.Weight(f.spec, h.Stage)) <= times(r.Memory, 1-spareMemory*request.blame())
 }
 
 // longest is a request's part in wire.Report.Longest.
@@ -62,17 +71,18 @@ func (f *Fleet) longest(stage int, request *Request) int64 {
 }
 
 // resendsInTime reports whether a holder's fields, with those of a request, could reach its peers in time.
+// Those of batch work are sent last.
 func (f *Fleet) resendsInTime(h *Holder, request *Request) bool {
-	if request.FieldBytes <= fewFieldBytes || h.Link.FieldBytes() == 0 {
+	if request.FieldBytes <= fewFieldBytes || h.Link.FieldBytes(request.Batch) == 0 {
 		return true
 	}
 	// The gateway alone sends those of a whole machine.
 	sent := request.FieldBytes
 	for _, neighbour := range h.Neighbours() {
-		sent += neighbour.Link.FieldBytes()
+		sent += neighbour.Link.FieldBytes(request.Batch)
 	}
 	// Each peer takes its part from every gateway, and a window of it in each round trip.
-	part := (h.Link.FieldBytes() + request.FieldBytes) / f.heirs(h)
+	part := (h.Link.FieldBytes(request.Batch) + request.FieldBytes) / f.heirs(h)
 	taken := time.Duration(part*max(h.Report.Owners, 1)) * fieldByteTime
 	if s := h.Link.Session(); s != nil {
 		taken = max(taken, times(s.Margin(), float64(part)/link.BulkWindow))

@@ -311,7 +311,7 @@ func (f *Fleet) hasHeir(h *Holder, request *Request) bool {
 func (f *Fleet) ChargeRequest(h *Holder, request *Request, positions int) {
 	if request.Batch {
 		chargeBatch(h, f.Bytes(h.Stage, request), positions)
-		h.Report.Extras += request.Extras.Weight(f.spec, h.Stage)
+		h.Report.Batch.Extras += request.Extras.Weight(f.spec, h.Stage)
 		return
 	}
 	room, bytes := &f.headroom[h.Stage], f.claim(h, request)

@@ -7,6 +7,7 @@
 package steer
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -166,8 +167,8 @@ func (s *Gateway) Tick(now clock.Time) {
 	if due {
 		s.reconcileSome(now)
 	}
-	// The longest orphans choose their heirs first, so that the short ones can even the rest out.
-	slices.SortStableFunc(s.changed, func(a, b *owner.Generation) int { return b.Length() - a.Length() })
+	// The longest orphans choose their heirs first, so that the short ones can even the rest out. Batch work goes last.
+	slices.SortStableFunc(s.changed, func(a, b *owner.Generation) int { return cmp.Or(batchLast(a, b), b.Length()-a.Length()) })
 	for i := 0; i < len(s.changed); i++ { //nolint:intrange // reconciling one may add to the list
 		g := s.changed[i]
 		planOf(g).changed = false

@@ -1,6 +1,8 @@
 package steer
 
 import (
+	"cmp"
+
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
@@ -18,6 +20,10 @@ type tiers struct {
 }
 
 func isBatch(g *owner.Generation) bool { return g.Tier() == wire.Batch }
+
+func batchLast(a, b *owner.Generation) int {
+	return cmp.Compare(min(b.Tier(), wire.Standard), min(a.Tier(), wire.Standard))
+}
 
 func (a *admission) accountsOf(batch bool) *accounts {
 	if batch {

@@ -16,7 +16,8 @@ const slackShare = 32
 type batchUse struct {
 	live              int
 	claimed, reserved int64
-	unsent            int64 // as last reported
+	unsent            int64       // as last reported
+	extras            wire.Extras // likewise
 }
 
 func (b *binding) isBatch() bool { return b.tier == wire.Batch }

@@ -157,21 +157,21 @@ func (h *Holder) loadTime() time.Duration {
 	return time.Duration(float64(positions) * h.costs.Import.Slope)
 }
 
-// finalSizes is the fields and notes of the current bindings after their last tokens, and wire.Report.Longest.
-func (h *Holder) finalSizes() (sum wire.Extras, longest int64) {
+// finalSizes is the fields and notes of the current bindings after their last tokens, with batch work apart, and wire.Report.Longest.
+func (h *Holder) finalSizes() (higher, batch wire.Extras, longest int64) {
 	for _, b := range h.bindings {
 		if b.role == wire.Current && b.owner != nil && !b.owner.absent {
-			fields := int64(len(b.sampling.Fields)) + b.decodedBytes
-			sum.Fields, sum.Notes = sum.Fields+fields, sum.Notes+b.finalNoteBytes(h.noteCopies())
+			fields, sum := int64(len(b.sampling.Fields))+b.decodedBytes, &batch
 			if !b.isBatch() {
-				longest = max(longest, h.bytesFor(b.positions)+fields)
+				longest, sum = max(longest, h.bytesFor(b.positions)+fields), &higher
 			}
+			sum.Fields, sum.Notes = sum.Fields+fields, sum.Notes+b.finalNoteBytes(h.noteCopies())
 		}
 	}
 	if h.memory.most <= capacityOf(h.memory.wanted)/8 {
-		return sum, 0
+		return higher, batch, 0
 	}
-	return sum, longest
+	return higher, batch, longest
 }
 
 // reserve counts what a current binding is expected to grow to, or takes it off the count.

@@ -139,7 +139,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	fresh := now-r.weighedAt > minReportEvery
 	if fresh {
 		r.weighedAt, r.loaded, r.loads = now, h.loadedBytes(), h.loadTime()
-		r.extras, r.longest = h.finalSizes()
+		r.extras, h.memory.batch.extras, r.longest = h.finalSizes()
 		h.memory.batch.unsent = h.unsentBatchBytes()
 	}
 	report := h.scheduler.Report(fresh, now)
@@ -150,6 +150,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.WarmUpCall = h.config.WarmUpCall
 	report.Held, report.Kept, report.Loaded = h.capacity()-h.free()-h.store.Spare()-h.memory.batch.claimed, h.store.Kept(), r.loaded
 	report.Batch.Live, report.Batch.Reserved = h.memory.batch.live, h.memory.batch.reserved
+	report.Batch.Extras = h.memory.batch.extras.Weight(h.config.Spec, h.config.Stage)
 	report.Read = h.readPace
 	report.Results = h.remnants.bytes + h.memory.batch.unsent
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining

@@ -16,12 +16,14 @@ const statePercent = 60
 // leastShare keeps a stage useful where thousands share a machine.
 const leastShare = 16 << 20
 
-// SharedMemory returns the memory limit for each of several stages that share this process's
-// cgroup, or its machine if the cgroup has no lower limit.
-func SharedMemory(stages int) int64 {
+// Memory is the limit of this process's cgroup, or the size of its machine if that is lower.
+func Memory() uint64 {
 	machine, cgroup := memorySizes()
-	return share(min(machine, cgroup), stages)
+	return min(machine, cgroup)
 }
+
+// SharedMemory returns the memory limit for each of several stages that share [Memory].
+func SharedMemory(stages int) int64 { return share(Memory(), stages) }
 
 // DefaultMemory returns the memory limit for a stage that was started by itself. A cgroup with a
 // limit, such as a container, is taken to be its own until [ShareCgroup] finds otherwise. A bare

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
 
@@ -112,4 +113,66 @@ func TestAnOldStreamThatCannotGrowLetsYoungerOnesFinish(t *testing.T) {
 	measured(t, "the worst wait is %v", longestWait(s.clients))
 	s.expect(s.lateStreams() == nil, "want under 5 s")
 	s.finish()
+}
+
+// floodOfBatch offers batch work until its extras fill the stages, and then a priority request like it every 0.5 s.
+func (s *script) floodOfBatch(count, urgent int, request func() owner.Request) (priority []*client) {
+	send := func(tier wire.Tier, delay time.Duration) *client {
+		r := request()
+		r.Tier = tier
+		return s.send(delay, r)
+	}
+	for i := range count {
+		send(wire.Batch, time.Duration(i)*10*time.Millisecond)
+	}
+	s.runFor(time.Duration(count)*10*time.Millisecond + 4*time.Second)
+	s.expect(s.clients[count-1].refused, "batch work has not filled the stages")
+	for range urgent {
+		priority = append(priority, send(wire.Priority, 0))
+		s.runFor(100 * time.Millisecond)
+	}
+	for _, c := range priority {
+		s.expect(c.refusals == 0, "a priority request was refused: %v", c.refusal)
+	}
+	return priority
+}
+
+func TestTheNotesOfBatchWorkMakeWayForHigherTiers(t *testing.T) {
+	t.Parallel()
+	for _, inexact := range []bool{false, true} {
+		s := costly(t, func(s *setup) {
+			s.notes, s.inexact, s.stateBytes, s.memory, s.cost, s.stepDelay = true, inexact, 64, 8<<20, 20*time.Microsecond, 10*time.Millisecond
+		})
+		sampling := model.Sampling{Seed: 4, Fields: model.Fields(strings.Repeat(" ", 400))}
+		priority := s.floodOfBatch(40, 6, func() owner.Request {
+			return owner.Request{Prompt: randomPrompt(s.random, 10), MaxTokens: 1000, Sampling: sampling}
+		})
+		s.runFor(5 * time.Second)
+		s.kill(s.at(priority[0], s.stages-1))
+		s.awaitClients()
+		for _, c := range s.clients {
+			s.expect(c.err == nil || c.refused, "client %d ended with: %v", c.number, c.err)
+		}
+		for _, c := range priority {
+			s.expect(c.preemptions == 0 && c.longestWait < 2*time.Second, "a priority stream waited %v, with %d preemptions", c.longestWait, c.preemptions)
+		}
+	}
+}
+
+func TestTheFieldsOfBatchWorkMakeWayForHigherTiers(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, replicas(2), func(s *setup) {
+		s.stages, s.stepDelay, s.cost, s.memory, s.maxGenerations = 1, time.Second, 20*time.Microsecond, 4<<30, 2000
+		s.latency = 100 * time.Millisecond
+	})
+	sampling := model.Sampling{Seed: 4, Fields: model.Fields(strings.Repeat(" ", 250<<10))}
+	priority := s.floodOfBatch(200, 50, func() owner.Request {
+		return owner.Request{Prompt: randomPrompt(s.random, 10), MaxTokens: 30, Sampling: sampling}
+	})
+	s.runFor(4 * time.Second)
+	s.kill(s.at(priority[0], 0))
+	s.awaitClients()
+	for _, c := range priority {
+		s.expect(c.err == nil && c.longestWait < 5*time.Second, "a priority stream waited %v, and ended with: %v", c.longestWait, c.err)
+	}
 }
