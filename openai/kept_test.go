@@ -61,7 +61,7 @@ func TestStreamsOfOneDocumentPayForItOnce(t *testing.T) {
 
 // Each is an inexact model's whole answer of 12,000 tokens, with 20 log-probabilities.
 func TestAGatewayWithMoreMemoryTakesMoreLogprobs(t *testing.T) {
-	c := completion{}
+	c := completion{request: &request{}}
 	c.MaxTokens, c.logprobs, c.topLogprobs = 12000, true, 20
 	each := int64(c.mostLogprobBytes(&model.Spec{Inexact: true}))
 	if small, large := logprobsBudget(2<<30)/each, logprobsBudget(32<<30)/each; small > 100 || large < 500 {

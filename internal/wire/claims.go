@@ -24,6 +24,11 @@ type Room struct {
 	CPU time.Duration
 }
 
+// Competes reports whether two claims are on the same kind of room: a holder's, its stage's or its cores'.
+func (m *Room) Competes(other *Room) bool {
+	return m.Generations == other.Generations && m.StageGenerations == other.StageGenerations
+}
+
 // Add adds another's amounts.
 func (m *Room) Add(other *Room) {
 	m.Generations += other.Generations
@@ -60,7 +65,7 @@ func (m *Claim) fields(c *codec.Codec) {
 	m.Room.fields(c)
 }
 
-// Claimed has the sum of the earlier claims that still count. Reports include no claim.
+// Claimed has the sum of the earlier claims of its kind that still count. Reports include no claim.
 type Claimed struct {
 	ID    uint64
 	Ahead Room

@@ -99,6 +99,8 @@ const (
 	kindClaim
 	kindClaimed
 	kindUnclaim
+	kindFindTurn
+	kindFoundTurn
 )
 
 var makers = [...]func() Message{
@@ -121,6 +123,7 @@ var makers = [...]func() Message{
 	kindIdleTurns: maker[IdleTurns], kindCopyTurn: maker[CopyTurn], kindTurnSent: maker[TurnSent],
 	kindPrecedent: maker[Precedent], kindFindings: maker[Findings],
 	kindClaim: maker[Claim], kindClaimed: maker[Claimed], kindUnclaim: maker[Unclaim],
+	kindFindTurn: maker[FindTurn], kindFoundTurn: maker[FoundTurn],
 }
 
 func maker[T any, P interface {

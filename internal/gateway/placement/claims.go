@@ -18,10 +18,9 @@ type Claim struct {
 	For *Holder
 	// At keeps the order. For room that several holders share, every gateway asks the same one of them.
 	At *Holder
+	// Sharers are those holders, if the room is memory. What they last reported may be seconds old.
+	Sharers []*Holder
 }
-
-// Shared reports whether the claim is on room that the report of At does not cover.
-func (c *Claim) Shared() bool { return c.Generations == 0 }
 
 // Claims returns those that a new request needs before it may take a route.
 func (f *Fleet) Claims(route []*Holder, request *Request, now clock.Time) (claims []Claim) {
@@ -31,15 +30,16 @@ func (f *Fleet) Claims(route []*Holder, request *Request, now clock.Time) (claim
 	}
 	ownPart := wire.MaxWait / time.Duration(gateways)
 	for _, h := range route {
-		positions := request.ToCompute(h)
-		if drained(h, h.Report.Backlog, now)+f.likelyTime(h, positions) > ownPart {
+		positions, stage, bytes := request.ToCompute(h), &f.headroom[h.Stage], f.claim(h, request)
+		fillsStage := (stage.added+bytes)*int64(gateways) > stage.unused(bytes)
+		fillsHolder := bytes*int64(gateways) > h.Report.Memory-f.claimed(h)
+		if fillsStage || fillsHolder || drained(h, h.Report.Backlog, now)+f.likelyTime(h, positions) > ownPart {
 			room := wire.Room{Generations: 1, Bytes: f.Bytes(h.Stage, request)}
 			room.Positions[wire.PromptSize(timeFor(h, positions))] = int64(positions)
-			claims = append(claims, Claim{room, h, h})
+			claims = append(claims, Claim{Room: room, For: h, At: h})
 		}
-		stage, bytes := &f.headroom[h.Stage], f.claim(h, request)
-		if (stage.added+bytes)*int64(gateways) > stage.unused(bytes) {
-			claims = append(claims, Claim{wire.Room{StageGenerations: 1, StageBytes: bytes}, h, arbiter(h, f.columns[h.Stage])})
+		if column := f.columns[h.Stage]; fillsStage {
+			claims = append(claims, Claim{wire.Room{StageGenerations: 1, StageBytes: bytes}, h, arbiter(h, column), slices.Clone(column)})
 		}
 	}
 	return append(claims, f.claimsOnCores(route, request, ownPart, now)...)
@@ -62,7 +62,7 @@ func (f *Fleet) claimsOnCores(route []*Holder, request *Request, ownPart time.Du
 			}
 		}
 		if own+waiting > ownPart*time.Duration(h.Report.Cores) {
-			claims = append(claims, Claim{wire.Room{CPU: own}, h, arbiter(h, pool.holders)})
+			claims = append(claims, Claim{Room: wire.Room{CPU: own}, For: h, At: arbiter(h, pool.holders)})
 		}
 	}
 	return claims
@@ -80,6 +80,9 @@ func arbiter(h *Holder, others []*Holder) *Holder {
 	}
 	return h
 }
+
+// Recount has the next decision go by the latest reports.
+func (f *Fleet) Recount(now clock.Time) { f.recount(0, now) }
 
 // AdmitsBehind returns the refusal that a request would get at a holder once some room has gone to others, or nil.
 func (f *Fleet) AdmitsBehind(ahead *wire.Room, h *Holder, request *Request, now clock.Time) *OverloadedError {

@@ -91,12 +91,17 @@ func LoadsInTime(h *Holder) bool { return h.Report.Loads <= maxExposed }
 // ChargeExposure counts the positions that a new generation finds in a holder's store. They are there
 // at once, long before a copy could be. A peer that has stored them too need only load them.
 func (f *Fleet) ChargeExposure(h *Holder, found int, common Prefix) {
-	has := func(peer *Holder) bool { return peer != h && peer.Verdict == health.Serving && common.At(peer) }
-	shared := 0
-	if found > 0 && slices.ContainsFunc(f.columns[h.Stage], has) {
-		shared = min(found, common.Positions)
-	}
+	shared := f.Shared(h, found, common)
 	h.Report.Exposed += RebuildTime(h, found-shared) + time.Duration(shared)*h.Report.Transfer
+}
+
+// Shared is how many of the positions that a request finds at a holder are stored at a peer too.
+func (f *Fleet) Shared(h *Holder, found int, common Prefix) int {
+	has := func(peer *Holder) bool { return peer != h && peer.Verdict == health.Serving && common.At(peer) }
+	if found > 0 && slices.ContainsFunc(f.columns[h.Stage], has) {
+		return min(found, common.Positions)
+	}
+	return 0
 }
 
 // ChargeGrowth counts all that a new generation could grow to.

@@ -149,7 +149,7 @@ func (s *Gateway) Admits(now clock.Time) error {
 // about to show its speed, a queue whether it stands, or the next look what is free.
 func (s *Gateway) Measuring(sink owner.Sink) bool {
 	if c := s.claims.bySink[sink]; c != nil {
-		return c.awaited && !c.meetsUnwell()
+		return (c.awaited || c.awaitsReports()) && !c.meetsUnwell()
 	}
 	return s.tickedAt <= s.admission.guessedAt || s.holdsBurst() || slices.ContainsFunc(s.view.listed, func(l *listing) bool { return l.Verdict == health.Serving && placement.Measuring(&l.Holder) })
 }
@@ -232,6 +232,9 @@ func (s *Gateway) generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		request.Overload = c.request.Overload
 	}
 	home, err := s.admit(&request, now)
+	if err == nil {
+		err = s.awaitTurns(r, &request, now)
+	}
 	if err == nil {
 		home, err = s.confirm(&request, home, sink, r.Patient, now)
 	}

@@ -13,7 +13,7 @@ import (
 
 // This file has a request wait for the room that it has claimed. Package placement says when it must claim.
 
-// reportedWithin is how long reports take to show other gateways an accepted request. Its claims on shared room last that long.
+// reportedWithin is how long reports take to show other gateways an accepted request. Its claims on cores last that long.
 const reportedWithin = 200 * time.Millisecond
 
 type claims struct {
@@ -37,9 +37,11 @@ type claimant struct {
 	until   clock.Time
 
 	claims    []placement.Claim // numbered from firstID. An ended one has no At.
+	ahead     []wire.Room       // of each, as last answered
 	firstID   uint64
 	sent, won int
 	awaited   bool
+	wonAt     clock.Time                 // the last of them
 	outbid    *placement.OverloadedError // the latest refusal that earlier claims have brought it
 }
 
@@ -47,6 +49,12 @@ func (c *claimant) complete() bool { return c.won == len(c.claims) }
 
 func (c *claimant) meetsUnwell() bool {
 	return slices.ContainsFunc(c.route, placement.Unwell) || !c.complete() && placement.Unwell(c.claims[c.won].At)
+}
+
+// awaitsReports reports whether some holder that shares the claimed room has been silent since the claims were won.
+func (c *claimant) awaitsReports() bool {
+	silent := func(h *placement.Holder) bool { return !placement.Unwell(h) && h.HeardAt <= c.wonAt }
+	return c.complete() && slices.ContainsFunc(c.claims, func(claim placement.Claim) bool { return slices.ContainsFunc(claim.Sharers, silent) })
 }
 
 // stands reports whether a claimant should keep its route, given the one that admission has just found.
@@ -63,17 +71,21 @@ func (s *Gateway) stands(c *claimant, now clock.Time) bool {
 func (s *Gateway) confirm(request *placement.Request, home *placement.Replica, sink owner.Sink, patient bool, now clock.Time) (*placement.Replica, error) {
 	var outbid *placement.OverloadedError
 	if c := s.claims.bySink[sink]; c != nil {
-		c.request, outbid = *request, c.outbid
+		c.request = *request
+		if c.complete() && (!patient || !c.awaitsReports()) {
+			s.judgeAgain(c, now)
+		}
 		switch stands := s.stands(c, now); {
-		case stands && (c.complete() || !patient && outbid == nil):
+		case stands && c.complete() && (!patient || !c.awaitsReports()), stands && !patient && c.outbid == nil:
 			copy(s.admission.route, c.route)
 			return c.home, nil
 		case stands && patient:
 			s.claimNext(c, now)
 			return nil, placement.ErrMeasuring
-		case !patient && outbid != nil:
-			return nil, outbid
+		case !patient && c.outbid != nil:
+			return nil, c.outbid
 		}
+		outbid = c.outbid
 		s.settleClaims(sink, false, now)
 	}
 	if !patient {
@@ -86,7 +98,7 @@ func (s *Gateway) confirm(request *placement.Request, home *placement.Replica, s
 	t := &s.claims
 	c := &claimant{
 		sink: sink, request: *request, route: slices.Clone(s.admission.route), home: home, until: now + wire.ClaimTime,
-		claims: needed, firstID: t.nextID, outbid: outbid,
+		claims: needed, ahead: make([]wire.Room, len(needed)), firstID: t.nextID, outbid: outbid,
 	}
 	t.nextID, t.bySink[sink], t.all = t.nextID+uint64(len(needed)), c, append(t.all, c)
 	s.claimNext(c, now)
@@ -100,9 +112,13 @@ func (s *Gateway) claimNext(c *claimant, now clock.Time) {
 		return
 	}
 	claim, id := &c.claims[c.won], c.firstID+uint64(c.won)
-	s.claims.byID[id], c.sent, c.awaited = c, c.won+1, true
-	peer := peerOf(claim.At)
-	s.Advise(peer, &wire.Claim{ID: id, Room: claim.Room}, now)
+	s.claims.byID[id], c.sent, c.awaited = c, max(c.sent, c.won+1), true
+	s.askForRequest(peerOf(claim.At), &wire.Claim{ID: id, Room: claim.Room}, now)
+}
+
+// askForRequest sends a question that a request waits for.
+func (s *Gateway) askForRequest(peer *owner.Peer, question wire.Message, now clock.Time) {
+	s.Advise(peer, question, now)
 	if peer.Running() == 0 && !peer.Awaited() { // or its silence would not be noticed
 		s.Poll(peer, now)
 	}
@@ -120,8 +136,31 @@ func (s *Gateway) takeClaimed(m *wire.Claimed, now clock.Time) {
 		c.outbid = refusal
 		return
 	}
-	c.won++
+	c.ahead[c.won], c.won, c.wonAt = m.Ahead, c.won+1, now
 	s.claimNext(c, now)
+	for i := 0; c.complete() && i < len(c.claims); i++ {
+		for _, h := range c.claims[i].Sharers {
+			if !placement.Unwell(h) {
+				s.Poll(peerOf(h), now)
+			}
+		}
+	}
+}
+
+// judgeAgain goes by the sharers' new reports. They may include requests that were ahead, so a claim that fails is made again.
+func (s *Gateway) judgeAgain(c *claimant, now clock.Time) {
+	if slices.ContainsFunc(c.claims, func(claim placement.Claim) bool { return claim.Sharers != nil }) {
+		s.fleet.Recount(now)
+	}
+	for i, claim := range c.claims {
+		if claim.Sharers == nil {
+			continue
+		}
+		if refusal := s.fleet.AdmitsBehind(&c.ahead[i], claim.For, &c.request, now); refusal != nil {
+			c.won, c.outbid = i, refusal
+			return
+		}
+	}
 }
 
 // settleClaims is for a request that has been refused, or else bound to its holders.
@@ -133,11 +172,11 @@ func (s *Gateway) settleClaims(sink owner.Sink, accepted bool, now clock.Time) {
 	}
 }
 
-func (s *Gateway) unclaim(c *claimant, keepShared bool, now clock.Time) {
+func (s *Gateway) unclaim(c *claimant, keepCores bool, now clock.Time) {
 	for i := range c.sent {
 		claim, id := &c.claims[i], c.firstID+uint64(i)
 		delete(s.claims.byID, id)
-		if claim.At == nil || keepShared && claim.Shared() {
+		if claim.At == nil || keepCores && claim.CPU > 0 {
 			continue
 		}
 		if peer := peerOf(claim.At); peer.Session() != nil {

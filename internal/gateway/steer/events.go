@@ -50,6 +50,8 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 		}
 	case *wire.IdleTurns:
 		s.protectTurns(l, m, now)
+	case *wire.FoundTurn:
+		s.takeFoundTurn(l, m, now)
 	case *wire.Claimed:
 		s.takeClaimed(m, now)
 	case *wire.Located:

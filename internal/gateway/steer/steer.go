@@ -81,19 +81,20 @@ type Gateway struct {
 	running     running.Prompts[*owner.Generation]
 	keeping     keeping
 
-	view      view
-	scope     scope
-	contacts  [][]link.Peer // see relay.Cell
-	spare     spare
-	admission admission
-	claims    claims
-	ledger    blame.Ledger
-	warnings  []*wire.Warning // unsent
-	checks    checks
-	sentAway  map[departure]clock.Time
-	searches  map[uint64]*search // by generation
-	scouts    []*scout
-	questions questions
+	view        view
+	scope       scope
+	contacts    [][]link.Peer // see relay.Cell
+	spare       spare
+	admission   admission
+	claims      claims
+	turnAnswers map[heldPrefix]turnAnswer
+	ledger      blame.Ledger
+	warnings    []*wire.Warning // unsent
+	checks      checks
+	sentAway    map[departure]clock.Time
+	searches    map[uint64]*search // by generation
+	scouts      []*scout
+	questions   questions
 
 	introductions introductions
 
@@ -141,7 +142,7 @@ func New(config Config) *Gateway {
 // as a client's resume would: under new ids, from the state that stages still hold.
 func (s *Gateway) Start(links *link.Table) {
 	s.links, s.tickAt, s.unrouted = links, 0, s.Generations()
-	s.claims = newClaims()
+	s.claims, s.turnAnswers = newClaims(), map[heldPrefix]turnAnswer{}
 	s.Owner.Start(links)
 	s.health.Start(links)
 	s.Relay.Start(links)
@@ -160,6 +161,7 @@ func (s *Gateway) Tick(now clock.Time) {
 		s.tendUnrouted(now)
 		s.lookAtHolders(now)
 		s.expireClaims(now)
+		s.forgetTurnAnswers(now)
 	}
 	s.tendScouts(now)
 	s.Owner.Tick(now)

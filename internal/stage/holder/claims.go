@@ -25,7 +25,9 @@ func (h *Holder) takeClaim(o *owner, m *wire.Claim, now clock.Time) {
 	answer := wire.Claimed{ID: m.ID}
 	place := 0
 	for ; place < len(h.roomClaims) && !h.roomClaims[place].is(o, m.ID); place++ {
-		answer.Ahead.Add(&h.roomClaims[place].Room)
+		if earlier := &h.roomClaims[place].Room; earlier.Competes(&m.Room) {
+			answer.Ahead.Add(earlier)
+		}
 	}
 	if place == len(h.roomClaims) && place < maxRoomClaims {
 		h.roomClaims = append(h.roomClaims, &roomClaim{*m, o, now + wire.ClaimTime})

@@ -28,6 +28,7 @@ type idleTurns struct {
 	asks    int // each goes to the next owner
 	due     bool
 	sending chunkSender
+	begun   uint64 // the hint of the latest turn for that
 }
 
 type idleTurn struct {
@@ -35,6 +36,7 @@ type idleTurn struct {
 	hint, end uint64    // see wire.TurnSent
 	to        link.Peer // where it is due, or was last sent
 	due       bool
+	awaited   bool // see wire.CopyTurn
 	copies    int
 }
 
@@ -84,9 +86,28 @@ func (t *idleTurns) deadline(now clock.Time) clock.Time {
 	return clock.Never
 }
 
+func (t *idleTurns) sends(hint uint64) bool { return t.sending.link != nil && t.begun == hint }
+
+// findTurn answers with the latest turn that has a prefix.
+func (h *Holder) findTurn(s *link.Session, m *wire.FindTurn) {
+	t, found := &h.cache.idle, wire.FoundTurn{Prefix: m.Prefix}
+	for _, turn := range t.list {
+		has := m.Chunks > 0 && m.Chunks <= len(turn.keys) && turn.keys[m.Chunks-1].Hint() == m.Prefix
+		switch {
+		case !has || h.draining:
+		case turn.due || t.sends(turn.hint):
+			found.Hint, found.SentTo = turn.hint, 0
+		case turn.copies < maxTurnCopies:
+			found.Hint, found.SentTo = turn.hint, uint32(turn.to.Instance)
+		}
+	}
+	h.coder.Send(s, &found)
+}
+
 func (t *idleTurns) takeCopyTurn(m *wire.CopyTurn) {
-	if i := slices.IndexFunc(t.list, func(turn idleTurn) bool { return turn.hint == m.Hint }); i >= 0 {
-		t.list[i].to, t.list[i].due, t.due = m.To, true, true
+	if i := slices.IndexFunc(t.list, func(turn idleTurn) bool { return turn.hint == m.Hint }); i >= 0 && !t.sends(m.Hint) {
+		turn := &t.list[i]
+		turn.to, turn.due, turn.awaited, t.due = m.To, true, turn.awaited || m.Awaited, true
 	}
 }
 
@@ -99,8 +120,9 @@ func (h *Holder) tendIdleTurns(now clock.Time) {
 	case h.draining: // see cachemove.go
 		t.askAt, t.due = clock.Never, false
 	case t.due:
-		if h.reports.exposed < pace.MuchExposed { // running streams get their standbys first
-			h.startTurnCopy(now)
+		awaited := slices.ContainsFunc(t.list, func(turn idleTurn) bool { return turn.awaited })
+		if awaited || h.reports.exposed < pace.MuchExposed { // running streams get their standbys first
+			h.startTurnCopy(awaited, now)
 		}
 	case len(t.list) > 0 && now >= t.askAt:
 		h.askAboutTurns(now)
@@ -133,10 +155,10 @@ func (h *Holder) sentOf(turn idleTurn) wire.TurnSent {
 }
 
 // startTurnCopy begins with the latest turn that is due, whose conversation is the likeliest to go on.
-func (h *Holder) startTurnCopy(now clock.Time) {
+func (h *Holder) startTurnCopy(awaited bool, now clock.Time) {
 	t := &h.cache.idle
 	for i, turn := range slices.Backward(t.list) {
-		if !turn.due {
+		if !turn.due || awaited && !turn.awaited {
 			continue
 		}
 		sent := h.sentOf(turn)
@@ -146,7 +168,7 @@ func (h *Holder) startTurnCopy(now clock.Time) {
 				t.sending.chunks = append(t.sending.chunks, c)
 			}
 		}
-		t.list[i].due, t.list[i].copies = false, turn.copies+1
+		t.list[i].due, t.list[i].awaited, t.list[i].copies, t.begun = false, false, turn.copies+1, turn.hint
 		return
 	}
 	t.due = false

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"math/rand/v2"
+	"time"
 
 	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/gateway/relay"
 	"fernhollow.example/baton/internal/sys/clock"
 )
@@ -16,14 +19,36 @@ type ticket struct {
 	generation *owner.Generation
 	relayed    *relay.Stream
 	asked      bool // other cells were
+	request    *owner.Request
+	offeredAt  clock.Time
 }
 
 func (t *ticket) offer(request *owner.Request, client relay.Client, now clock.Time) {
-	t.sink = client
+	t.sink, t.request, t.offeredAt = client, request, now
 	t.relayed = t.gateway.owner.Relay.Offer(request, client, now)
 	if t.asked = t.relayed != nil; !t.asked {
 		client.Answered(t.StartHere(request, now))
 	}
+}
+
+// waitsOn reports whether an answer is not yet one. A patient request is then offered again, as baton.Gateway.Generate does.
+func (t *ticket) waitsOn(err error, client relay.Client) bool {
+	if !errors.Is(err, placement.ErrMeasuring) {
+		return false
+	}
+	w := t.gateway.world
+	w.after(8*time.Millisecond+w.upTo(4*time.Millisecond), func() {
+		t.gateway.turn(func(now clock.Time) {
+			switch t.request.Patient = now-t.offeredAt < 800*time.Millisecond; {
+			case t.sink == nil:
+			case t.request.Patient && t.gateway.owner.Measuring(t.sink):
+				client.Answered(err)
+			default:
+				client.Answered(t.StartHere(t.request, now))
+			}
+		})
+	})
+	return true
 }
 
 func (t *ticket) StartHere(request *owner.Request, now clock.Time) (err error) {
@@ -34,6 +59,9 @@ func (t *ticket) StartHere(request *owner.Request, now clock.Time) (err error) {
 }
 
 func (t *ticket) cancel(now clock.Time) {
+	if t.generation == nil && t.relayed == nil {
+		t.sink = nil
+	}
 	if t.relayed != nil {
 		t.relayed.Cancel(owner.ErrCancelled)
 	} else if t.generation != nil {

@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
-	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -30,17 +28,8 @@ func (s *script) apply(gateway *process, prompt []uint32, tokens int) *applicant
 }
 
 func (a *applicant) Answered(err error) {
-	w := a.gateway.world
-	if a.accepted, a.answeredIn = err == nil, w.now-a.sentAt; errors.Is(err, placement.ErrMeasuring) {
-		w.after(8*time.Millisecond+w.upTo(4*time.Millisecond), func() { a.gateway.turn(a.tryAgain) })
-	}
-}
-
-func (a *applicant) tryAgain(now clock.Time) {
-	if a.request.Patient = now-a.sentAt < 800*time.Millisecond; a.request.Patient && a.gateway.owner.Measuring(a) {
-		a.Answered(placement.ErrMeasuring)
-	} else {
-		a.Answered(a.StartHere(&a.request, now))
+	if !a.waitsOn(err, a) {
+		a.accepted, a.answeredIn = err == nil, a.gateway.world.now-a.sentAt
 	}
 }
 
@@ -115,7 +104,7 @@ func TestAFrozenHolderDelaysAClaimOnlyUntilItIsSuspected(t *testing.T) {
 		all := []*applicant{s.apply(s.gateway(), randomPrompt(s.random, 900), 1), s.apply(s.processes[5], randomPrompt(s.random, 900), 1)}
 		s.runFor(time.Second)
 		for _, a := range all {
-			s.expect(a.accepted && a.answeredIn < 500*time.Millisecond, "accepted: %v, after %v", a.accepted, a.answeredIn)
+			s.expect(a.accepted && a.answeredIn < 700*time.Millisecond, "accepted: %v, after %v", a.accepted, a.answeredIn)
 		}
 	}
 }

@@ -176,6 +176,10 @@ func (s *stream) Answered(err error) {
 	if s.asked {
 		c.relaying, c.connectedAt = c.relaying-1, c.world.now
 	}
+	if s.waitsOn(err, s) {
+		s.asked = false
+		return
+	}
 	if err != nil && c.stream == s {
 		c.stream, c.refusedBy = nil, s.gateway
 		c.refuse(err)

@@ -367,3 +367,29 @@ func TestAStandbyOnASlowHolderIsKeptUntilAnotherHasCaughtUp(t *testing.T) {
 	stop()
 	s.finishAfterKill(c)
 }
+
+// Its prefix was stored with no peer. A kill comes as soon as the next turn is accepted.
+func TestATurnIsAcceptedOnceItsCachedPrefixHasACopy(t *testing.T) {
+	t.Parallel()
+	for _, stages := range []int{1, 3} {
+		s := costly(t, replicas(1), func(s *setup) { s.stages = stages })
+		first := s.request(longHistory, 5)
+		holder := s.at(first, stages-1)
+		s.awaitClients()
+		s.runFor(8 * time.Second)
+		for stage := range stages {
+			s.startStage(1, stage, "", false)
+		}
+		s.runFor(50 * time.Millisecond)
+		next, asked := s.ask(first, 5), s.now
+		next.request.Patient = true
+		s.await("the acceptance", func() bool { return len(next.generations) > 0 })
+		s.kill(holder)
+		killed := s.now
+		s.awaitTokens(next, 1)
+		measured(t, "it was accepted after %v and %d refusals, and its first token came %v after the kill", killed-asked, next.refusals, s.now-killed)
+		s.expect(killed-asked < 2*time.Second && s.now-killed < 5*time.Second, "want under 2 s and 5 s")
+		s.verdict()
+		s.expect(next.err == nil, "it ended with: %v", next.err)
+	}
+}
