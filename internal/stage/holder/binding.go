@@ -65,7 +65,8 @@ type binding struct {
 	workFrom        int        // the position at workSince
 	steppedAt       clock.Time // when it last had a slice of its prompt
 	copiedAt        clock.Time // when it last sent a standby any positions
-	advancedAt      clock.Time // see wire.Advanced
+	advanced        int        // see wire.Advanced
+	advancedAt      clock.Time // likewise
 	acceptedAt      clock.Time // see wire.Bind
 }
 

@@ -274,6 +274,15 @@ func (h *Holder) blank(b *binding, outputs []byte, from int) {
 	}
 }
 
+// tellAdvanced keeps what a loss would leave untold small. An heir's work on that would pass for progress.
+func (h *Holder) tellAdvanced(b *binding, now clock.Time) {
+	untold := h.costs.Bulk * time.Duration(b.log.Len()-max(b.advanced, b.loadTo))
+	if untold >= wire.SecuredEvery || now-max(b.advancedAt, b.workSince) > wire.AdvancedEvery {
+		b.advanced, b.advancedAt = b.log.Len(), now
+		h.coder.Send(b.owner.link, &wire.Advanced{Ref: wire.Ref{Binding: b.id}, Length: b.advanced, At: now})
+	}
+}
+
 // extended does what follows when a binding's log has grown by count outputs.
 func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time) {
 	length := b.log.Len()
@@ -281,9 +290,8 @@ func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time)
 		return
 	}
 	b.noteService(now)
-	if length < max(b.known, b.resume) && now-max(b.advancedAt, b.workSince) > wire.AdvancedEvery && b.role == wire.Current && b.refills == nil {
-		b.advancedAt = now
-		h.coder.Send(b.owner.link, &wire.Advanced{Ref: wire.Ref{Binding: b.id}, Length: length, At: now})
+	if length < max(b.known, b.resume) && b.role == wire.Current && b.refills == nil {
+		h.tellAdvanced(b, now)
 	}
 	h.record(record.Produced, b, length-count, count, b.logSums.latest, now)
 	if !h.verify(b, now) {

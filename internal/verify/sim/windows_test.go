@@ -6,7 +6,6 @@ import (
 
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/stage/holder"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // largeModel is a device whose calls take 100 ms and 2,048 positions, with a real model's activations.
@@ -45,8 +44,6 @@ func TestACopyKeepsUpBetweenLongCalls(t *testing.T) {
 		return atMost("positions of the prompt that the standby lacks", missing, 0)
 	}
 	s.awaitTokens(c, 20) // 2 s
-	known.Fails(t, "copy-lags-long-calls", lag())
-	s.awaitTokens(c, 10)
-	s.expect(lag() == nil, "measured: 3 s after the first token: %v", lag())
+	s.expect(lag() == nil, "measured: 2 s after the first token: %v", lag())
 	s.finish()
 }
