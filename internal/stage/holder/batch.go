@@ -147,7 +147,7 @@ func (h *Holder) keepSlack(now clock.Time) {
 	if h.memory.batch.claimed == 0 {
 		return
 	}
-	lacking := h.capacity()/slackShare - h.free() - h.store.Spare()
+	lacking := h.capacity()/slackShare - h.free() - h.spare()
 	if lacking <= 0 {
 		return
 	}

@@ -65,8 +65,7 @@ type binding struct {
 	workFrom        int        // the position at workSince
 	steppedAt       clock.Time // when it last had a slice of its prompt
 	copiedAt        clock.Time // when it last sent a standby any positions
-	advanced        int        // see wire.Advanced
-	advancedAt      clock.Time // likewise
+	advancedAt      clock.Time // see wire.Advanced
 	acceptedAt      clock.Time // see wire.Bind
 }
 

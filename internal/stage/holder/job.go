@@ -276,10 +276,10 @@ func (h *Holder) blank(b *binding, outputs []byte, from int) {
 
 // tellAdvanced keeps what a loss would leave untold small. An heir's work on that would pass for progress.
 func (h *Holder) tellAdvanced(b *binding, now clock.Time) {
-	untold := h.costs.Bulk * time.Duration(b.log.Len()-max(b.advanced, b.loadTo))
+	untold := h.costs.Bulk * time.Duration(b.log.Len()-max(b.service.told, b.loadTo))
 	if untold >= wire.SecuredEvery || now-max(b.advancedAt, b.workSince) > wire.AdvancedEvery {
-		b.advanced, b.advancedAt = b.log.Len(), now
-		h.coder.Send(b.owner.link, &wire.Advanced{Ref: wire.Ref{Binding: b.id}, Length: b.advanced, At: now})
+		b.service.told, b.advancedAt = b.log.Len(), now
+		h.coder.Send(b.owner.link, &wire.Advanced{Ref: wire.Ref{Binding: b.id}, Length: b.service.told, At: now})
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // This file keeps Config.Memory. Generations are admitted on the length that they are expected to
-// reach, and claim memory as they grow. When it runs out, the cheapest thing goes first: finished
+// reach, and claim memory as they grow. When it runs out, the cheapest thing goes first: chunks that an engine has too, then finished
 // turns, then state that waits for a resume, then batch work, then large logs, then standbys, which go to the disk
 // if they can: see unload.go. After that, the youngest generations are preempted: see preemption.go.
 
@@ -82,6 +82,9 @@ func (h *Holder) free() int64 {
 	return h.capacity() - h.memory.claimed - h.overflow() - h.savedNotes.bytes
 }
 
+// spare is the memory that is in use only while nothing else wants it.
+func (h *Holder) spare() int64 { return h.store.Spare() + h.spentBytes() }
+
 // committed is the memory that no new work can have: what running generations above batch work are expected
 // to grow to, and the results that are kept.
 func (h *Holder) committed() int64 { return h.stats.ReservedBytes + h.remnants.bytes }
@@ -131,7 +134,7 @@ func (h *Holder) takes(m *wire.Bind, now clock.Time) bool {
 // keepsInMemory reports whether what a standby cannot put on the disk is likely to last. One that only just
 // fits would soon be dropped, and copied again, unless there is nothing else here.
 func (h *Holder) keepsInMemory(bytes int64) bool {
-	used := max(h.committed(), h.memory.claimed-h.memory.batch.claimed) + h.store.Memory() - h.store.Spare()
+	used := max(h.committed(), h.memory.claimed-h.memory.batch.claimed) + h.store.Memory() - h.spare()
 	return used+bytes <= h.capacity()-h.capacity()/8 || len(h.bindings) == 0 && used+bytes <= h.capacity()
 }
 

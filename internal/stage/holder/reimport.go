@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"sort"
 	"time"
 
 	"fernhollow.example/baton/internal/stage/store"
@@ -43,9 +44,9 @@ func (h *Holder) spend(b *binding, number, count int, last bool, now clock.Time)
 }
 
 // keepsSpent reports whether a chunk stays in the store as it enters the engine. An heir keeps those that take
-// no memory that is wanted, and those of its last import, which take it for one call.
+// only idle memory, and those of its last import, which take it for one call.
 func (h *Holder) keepsSpent(b *binding, c *store.Chunk, last bool, now clock.Time) bool {
-	costsNothing := c.Written() || !h.store.Spills(now) && h.free() > h.capacity()/2
+	costsNothing := c.Written() || !h.store.Spills(now) && h.free() > 0
 	if b.role != wire.Copying {
 		return b.consumed.Length > 0 && (last || costsNothing)
 	}
@@ -78,11 +79,24 @@ func (h *Holder) releaseSpent(b *binding) {
 // freeSpent lets go of spent chunks that no disk has taken, until some bytes are free.
 func (h *Holder) freeSpent(bytes int64) {
 	for i := 0; h.free() < bytes && i < len(h.bindings); i++ {
-		b := h.bindings[i]
-		if spent := b.reimport.spent; len(spent) > 0 && !spent[len(spent)-1].Written() {
+		if b := h.bindings[i]; b.reimport.unwritten() > 0 {
 			h.releaseSpent(b)
 		}
 	}
+}
+
+// unwritten counts the spent chunks that take memory. A disk writes them in order.
+func (r *reimport) unwritten() int {
+	return len(r.spent) - sort.Search(len(r.spent), func(i int) bool { return !r.spent[i].Written() })
+}
+
+// spentBytes is what freeSpent could free.
+func (h *Holder) spentBytes() int64 {
+	chunks := 0
+	for i := 0; h.overflow() > 0 && i < len(h.bindings); i++ {
+		chunks += h.bindings[i].reimport.unwritten()
+	}
+	return min(int64(chunks)*int64(h.chunkPositions*h.copyBytes), h.overflow())
 }
 
 // wholeChunk returns a copy's chunk of some number, or nil if a part of it may be only in the engine.

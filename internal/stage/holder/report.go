@@ -148,7 +148,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Memory, report.Largest, report.Reserved = capacityOf(h.memory.wanted), capacityOf(h.memory.largest), h.stats.ReservedBytes
 	report.Diskless, report.Most, report.WarmUpPace = !h.store.Holds(report.Memory), h.memory.most+h.noteCopies()*r.extras.Notes, h.config.WarmUpPace
 	report.WarmUpCall = h.config.WarmUpCall
-	report.Held, report.Kept, report.Loaded = h.capacity()-h.free()-h.store.Spare()-h.memory.batch.claimed, h.store.Kept(), r.loaded
+	report.Held, report.Kept, report.Loaded = h.capacity()-h.free()-h.spare()-h.memory.batch.claimed, h.store.Kept(), r.loaded
 	report.Batch.Live, report.Batch.Reserved = h.memory.batch.live, h.memory.batch.reserved
 	report.Batch.Extras = h.memory.batch.extras.Weight(h.config.Spec, h.config.Stage)
 	report.Read = h.readPace

@@ -26,6 +26,7 @@ const (
 type service struct {
 	passed       int           // see wire.Bind.Limit
 	read         int           // the most outputs that any reader has accepted
+	told         int           // the length in the latest wire.Advanced
 	waitedBefore time.Duration // see wire.Bind.Waited
 	// The log has grown: first, last, first by a position that is new, and first by a token's. Each is 0 until then.
 	firstAt, lastAt, gainingAt, streamingAt clock.Time

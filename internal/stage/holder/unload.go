@@ -165,7 +165,7 @@ func (h *Holder) reload(now clock.Time) {
 			continue
 		}
 		if taken == 0 {
-			taken = max(h.capacity()-h.free()-h.store.Spare(), h.stats.ReservedBytes+h.loadedBytes())
+			taken = max(h.capacity()-h.free()-h.spare(), h.stats.ReservedBytes+h.loadedBytes())
 		}
 		if bytes := h.bytesOf(b, max(b.expected, b.computed())); 4*(taken+bytes) < 3*h.capacity() && len(h.memory.waiting) == 0 {
 			taken, b.crowded = taken+bytes, false

@@ -7,8 +7,6 @@ import (
 	"fernhollow.example/baton/internal/verify/known"
 )
 
-// In each of these, a survivor has unused memory that would have kept the wait short.
-
 // The stream takes 25 MB, and the idle peer has 31 MB.
 func TestKnownAStandbyThatFitsWaitsOnADiskThatTurnsSlow(t *testing.T) {
 	s := costly(t, oneStage, func(s *setup) { s.memory = 32 << 20 })
@@ -23,6 +21,13 @@ func TestKnownAKillDuringAVeryLongCallWaitsBesideAnIdleReplica(t *testing.T) {
 }
 
 // The state and its chunks take 15 MB each, of 47 MB.
-func TestKnownAnImportErrorCostsARebuildThoughItsChunksWouldFit(t *testing.T) {
-	known.Fails(t, "import-error-costs-rebuild", lateAfterImportErrors(t, 1, oneStage, func(s *setup) { s.disks, s.memory = false, 48<<20 }))
+func TestAnImportErrorCostsNoRebuildIfItsChunksFit(t *testing.T) {
+	if err := lateAfterImportErrors(t, 1, oneStage, func(s *setup) { s.disks, s.memory = false, 48<<20 }); err != nil {
+		t.Error(err)
+	}
+}
+
+// Here there are 23 MB.
+func TestKnownAnImportErrorCostsARebuildIfItsChunksDoNotFit(t *testing.T) {
+	known.Fails(t, "import-error-costs-rebuild", lateAfterImportErrors(t, 1, oneStage, func(s *setup) { s.disks, s.memory = false, 24<<20 }))
 }
