@@ -5,7 +5,7 @@ import (
 	"fernhollow.example/baton/internal/base/codec"
 )
 
-// This file has the messages by which a conversation between turns gets a new copy.
+// This file has the messages by which a cached prefix gets a new copy.
 
 // MaxIdleTurns is how many long turns a holder keeps protected. Beyond that, the oldest are only cached.
 const MaxIdleTurns = 256
@@ -69,5 +69,17 @@ func (*TurnSent) kind() uint8 { return kindTurnSent }
 func (m *TurnSent) fields(c *codec.Codec) {
 	c.Uint64(&m.Hint)
 	c.Uint64(&m.End)
+	codec.List(c, &m.Keys, keyFields)
+}
+
+// Lend names the first chunks of a standby, so that the standby of a request with the same prefix can start from them.
+type Lend struct {
+	Ref
+	Keys []Key
+}
+
+func (*Lend) kind() uint8 { return kindLend }
+func (m *Lend) fields(c *codec.Codec) {
+	m.Ref.fields(c)
 	codec.List(c, &m.Keys, keyFields)
 }

@@ -101,6 +101,7 @@ const (
 	kindUnclaim
 	kindFindTurn
 	kindFoundTurn
+	kindLend
 )
 
 var makers = [...]func() Message{
@@ -123,7 +124,7 @@ var makers = [...]func() Message{
 	kindIdleTurns: maker[IdleTurns], kindCopyTurn: maker[CopyTurn], kindTurnSent: maker[TurnSent],
 	kindPrecedent: maker[Precedent], kindFindings: maker[Findings],
 	kindClaim: maker[Claim], kindClaimed: maker[Claimed], kindUnclaim: maker[Unclaim],
-	kindFindTurn: maker[FindTurn], kindFoundTurn: maker[FoundTurn],
+	kindFindTurn: maker[FindTurn], kindFoundTurn: maker[FoundTurn], kindLend: maker[Lend],
 }
 
 func maker[T any, P interface {

@@ -136,6 +136,13 @@ func (o *Owner) Load(b *Binding, haste wire.Haste, now clock.Time) {
 	o.send(b.peer, &wire.Load{Ref: wire.Ref{Binding: b.id}, Haste: haste}, now)
 }
 
+// Lend sends a copy a wire.Lend, for some chunks of its prompt.
+func (o *Owner) Lend(b *Binding, chunks int, now clock.Time) {
+	if b.isCopy() {
+		o.send(b.peer, &wire.Lend{Ref: wire.Ref{Binding: b.id}, Keys: b.generation.names.Chunks[:chunks]}, now)
+	}
+}
+
 func without(copies []*Binding, b *Binding) []*Binding {
 	i := slices.Index(copies, b)
 	return slices.Concat(copies[:i], copies[i+1:])

@@ -223,9 +223,10 @@ func (s *Gateway) newPlace(p *place, need placement.Need, limit int) *health.Hol
 	}
 	worthFinding := placement.RebuildTime(p.holder, stored.Positions) >= wire.SecuredEvery
 	bytes := wire.Reservation(s.config.Spec, p.stage, max(p.g.Length(), p.plan.expected))
+	lent, _ := s.lentStandby(p)
 	site := func(h *health.Holder) placement.Site {
-		site := s.site(p, h)
-		site.Full, site.Cold = !placement.KeepsStandby(h, bytes), worthFinding && !stored.At(h)
+		site, warm := s.site(p, h), worthFinding && stored.At(h) || lent != nil && at(lent) == h
+		site.Full, site.Cold = !placement.KeepsStandby(h, bytes), (worthFinding || lent != nil) && !warm
 		return site
 	}
 	return s.fleet.Place(need, site, min(limit, placement.Site{Doomed: true}.Rank()), p.g.ID(), p.now)
@@ -313,6 +314,9 @@ func (s *Gateway) startCopy(p *place, to *health.Holder, kind owner.Spare) {
 		placement.Charge(to, bytes, 0)
 	} else if !kind.Stored || to.Report.Diskless {
 		placement.ChargeLoaded(to, bytes)
+	}
+	if lent, chunks := s.lentStandby(p); lent != nil && at(lent) == to {
+		s.Lend(lent, chunks, p.now)
 	}
 	kind.Copy = true
 	s.AddSpare(p.g, p.stage, peerOf(to), kind, p.now)

@@ -61,6 +61,20 @@ func (s *Gateway) keeperOf(prefix placement.Prefix, stage int) *health.Holder {
 	return last
 }
 
+// lentStandby returns the standby of the running generation that a new one has some chunks from, if that saved it much. It may be nil.
+func (s *Gateway) lentStandby(p *place) (standby *owner.Binding, chunks int) {
+	size := wire.ChunkPositions(s.config.Spec)
+	if !p.g.Fresh() || placement.RebuildTime(p.holder, p.plan.saved) < wire.SecuredEvery {
+		return nil, 0
+	}
+	keys := p.g.Keys()
+	lender, chunks := s.running.Longest(keys[:min(len(keys), p.plan.saved/size)], s.lendable)
+	if chunks == 0 || chunks*size < p.plan.saved {
+		return nil, 0
+	}
+	return lender.Spare(p.stage), chunks
+}
+
 // lendable is how many chunks of a generation's prompt all its holders have, and know by name. A copy has no names.
 func (s *Gateway) lendable(g *owner.Generation) int {
 	if !g.Routed() || g.Fresh() {

@@ -296,6 +296,8 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.noteRelaunched(s, m)
 		h.leaveExpectedToPeer()
 		h.setCacheTarget(m.To, now)
+	case *wire.Lend:
+		h.with(m.Binding, func(b *binding) { h.keepCopy(b, m.Keys, h.config.KeepTurns, now) })
 	case *wire.FindTurn:
 		h.findTurn(s, m)
 	case *wire.CopyTurn:

@@ -271,18 +271,13 @@ func TestAKillBeforeAHeldFirstTokenCostsUnderFiveSeconds(t *testing.T) {
 	}
 }
 
-// The peer has existed for a quarter of a second, so most of the prefix dies with its holder.
+// The request cannot wait to be accepted. The peer has existed for a quarter of a second, so most of the prefix dies with its holder.
 func TestAPrefixThatDiesBeforeItsCopyCostsUnderOnePrefill(t *testing.T) {
 	waited := killBeforeHeldFirstToken(t, 50*time.Millisecond)
 	measured(t, "the first token came %v after the kill", waited)
 	if waited > longHistory*time.Millisecond {
 		t.Error("want it sooner than with no cached prefix")
 	}
-	var late error
-	if waited > 5*time.Second {
-		late = fmt.Errorf("the first token came %v after the kill", waited)
-	}
-	known.Fails(t, "kill-before-held-first-token", late)
 }
 
 // standbyOf runs until a process copies more of a stage, and returns it.
@@ -392,4 +387,40 @@ func TestATurnIsAcceptedOnceItsCachedPrefixHasACopy(t *testing.T) {
 		s.verdict()
 		s.expect(next.err == nil, "it ended with: %v", next.err)
 	}
+}
+
+// killAfterBorrowing kills the holder of a running prompt as soon as a request has begun from it. It returns that one's wait.
+func (s *script) killAfterBorrowing(lenderAt, borrowerAt *process) time.Duration {
+	s.t.Helper()
+	first := s.unrefused(0, longHistory, 300)
+	first.via = lenderAt
+	s.awaitTokens(first, 30)
+	for {
+		next := s.ask(first, 5)
+		next.via, next.request.Patient = borrowerAt, true
+		s.await("the acceptance", func() bool { return len(next.generations) > 0 })
+		if holder := s.at(first, s.stages-1); s.at(next, s.stages-1) == holder {
+			s.runFor(10 * time.Millisecond)
+			s.kill(holder)
+			killed := s.now
+			s.awaitTokens(next, 1)
+			measured(s.t, "the first token came %v after the kill", s.now-killed)
+			return s.now - killed
+		}
+	}
+}
+
+func TestARequestThatSharesARunningPromptSharesItsStandbyToo(t *testing.T) {
+	t.Parallel()
+	eachLog(t, func(t *testing.T, logs func(*setup)) {
+		s := costly(t, logs, replicas(3))
+		s.expect(s.killAfterBorrowing(nil, nil) < 5*time.Second, "want under 5 s")
+		s.finish()
+	})
+}
+
+func TestKnownARequestSharesNoStandbyOfAnotherGateway(t *testing.T) {
+	t.Parallel()
+	s := costly(t, oneStage, func(s *setup) { s.gateways = 2 })
+	known.Fails(t, "kill-before-held-first-token", atMost("the wait", s.killAfterBorrowing(s.processes[2], s.processes[3]), 5*time.Second))
 }
