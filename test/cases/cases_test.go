@@ -55,8 +55,10 @@ func TestBatchLogStallsPriority(t *testing.T) {
 	}
 }
 
-func TestKnownBatchLogprobsLockOutPriority(t *testing.T) {
-	known.Fails(t, "batch-logprobs-lock-out-priority", play(t, "batch-logprobs-lock-out-priority"))
+func TestBatchLogprobsLockOutPriority(t *testing.T) {
+	if err := play(t, "batch-logprobs-lock-out-priority"); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestBurstOverbooksPrompts(t *testing.T) {
@@ -75,8 +77,10 @@ func TestKnownPausedGatewayWaitsLongAtPeak(t *testing.T) {
 	known.Fails(t, "paused-gateway-waits-long-at-peak", play(t, "paused-gateway-waits-long-at-peak"))
 }
 
-func TestKnownKillAfterCachedPrefixWaits(t *testing.T) {
-	known.Fails(t, "kill-after-cached-prefix-waits", play(t, "kill-after-cached-prefix-waits"))
+func TestKillAfterCachedPrefixWaits(t *testing.T) {
+	if err := play(t, "kill-after-cached-prefix-waits"); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestPreemptedStreamsThrash(t *testing.T) {
