@@ -1,18 +1,27 @@
-# A stored prompt is computed again if its only store dies before the first token
+# A request depended on a prefix that only one machine had
 
-**Found by** a model tester. **Open.**
+**Found by** a model tester. It covers `kill-after-cached-prefix-waits` too, which is fixed.
 
-**How it shows.** A request on a stored prompt of 12 s is accepted, and its stage is killed 0.2 s later. The first token comes 12 s after that.
+**How it showed.** A request on a stored prompt of 12 s was accepted, and its stage was killed before the first token. That came 12 s later.
 
-**Cause.** No survivor has the prompt. The request is then where it would be had the kill come 0.2 s before it, and no way of computing it is quicker.
+**Cause.** The request was accepted first, and its copy was made afterwards.
 
-**What was fixed.** If computing took over 30 s, the request failed as `stalled`. An heir's progress through positions that were only found stored now counts, in the owner and in the checker. `TestALostStoredPromptIsComputedHoweverLongThatTakes` shows it.
-
-**Why holding or refusing cannot help.** The first token needs the prompt's state. If the only machine that has it dies, it must be computed, whatever was decided at admission. Refusing the request, or not using that store, gives its client the same wait every time, and not only after a kill. So only a copy that exists before the request can help. A finished turn has one, at its standby, so two cases are left.
-
-| Case | What would end it | Why that was not built |
+| The prefix was | Fix | Wait after the kill |
 | --- | --- | --- |
-| A turn whose second copy was lost, or that was stored with no peer | Copying all such turns after each loss or join | It moves gigabytes just when running streams need their standbys remade, for turns that may never come |
-| The prompt of a running request | Letting the new standby borrow from that request's | The borrowed state takes as long to save as to copy. No progress shows meanwhile, so with a slow export the hold would end with no standby. It was designed, and not tried |
+| A finished turn with no second copy, as after a join or a loss | The gateway has it copied at once, and accepts the request only then | 0.9 s |
+| The prompt of a running request | The new standby goes to that request's, and starts from its chunks | 0.6 to 4.9 s, which includes the hold for the next standby |
 
-**Test.** `TestAKillBeforeAHeldFirstTokenCostsUnderFiveSeconds`, which is expected to fail. Copying turns at a join would not pass it: with no kill its first token waits 2.7 s for the copy, and the kill comes 1.2 s after the join.
+The first does not make an unlucky client's answer come sooner: a kill during the copy costs its retry the prefill. It keeps the promise for what has been accepted.
+
+If computing takes over 30 s, an heir's progress through positions that were only found stored counts (`TestALostStoredPromptIsComputedHoweverLongThatTakes`).
+
+**Tests.** `TestATurnIsAcceptedOnceItsCachedPrefixHasACopy` and `TestARequestThatSharesARunningPromptSharesItsStandbyToo`, which failed without the fixes.
+
+**Cost.** Such a turn gets 429 if its copy takes over 0.8 s. A peer that has no room for the copy is tried only once.
+
+| Tried | Result |
+| --- | --- |
+| Starting from any copy of the running request | 8 s with three replicas, where it chose a second copy that was half made |
+| Accepting after 0.8 s, with or without the copy | Not built. It would protect only small states |
+
+**Still open.** A request may happen to come to a stage that runs its prefix for another gateway, and its own gateway knows nothing of that standby (`TestKnownARequestSharesNoStandbyOfAnotherGateway`). A standby whose [chunks are gone](import-error-costs-rebuild.md) lends nothing either.

@@ -1,0 +1,13 @@
+# With long calls, a prompt's standby stayed short of its end
+
+**Found by** a model tester, who put a test's limit back from 3 s to 2 s.
+
+**How it showed.** Two seconds after the first token, a standby had 1,797 of 2,048 positions.
+
+**Cause.** It was not slow exports, which had been the guess. A standby that has once caught up may lag by as much as one call rebuilds. This one had caught up early in the prompt, so its copy stopped for 0.8 s at a time, until that allowance had shrunk.
+
+**Fix.** Once a prompt has been computed, no lag is allowed within it.
+
+**Test.** `TestACopyKeepsUpBetweenLongCalls`, which failed without the fix.
+
+**Cost.** A short answer's standby may get the end of a prompt that it would have gone without.
