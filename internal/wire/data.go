@@ -204,10 +204,11 @@ type Chunk struct {
 	Key    Key
 	Number int // in its turn
 	// Hinted means that owners are to be told of it. For is how long it may still be kept.
-	Hinted bool
-	For    time.Duration
-	Makers Makers // as in [Copy]
-	Doubts []Doubt
+	Hinted  bool
+	For     time.Duration
+	Awaited bool   // as in [CopyTurn]
+	Makers  Makers // as in [Copy]
+	Doubts  []Doubt
 }
 
 func (*Chunk) kind() uint8 { return kindChunk }
@@ -215,7 +216,7 @@ func (m *Chunk) fields(c *codec.Codec) {
 	c.Count(&m.Stage)
 	keyFields(c, &m.Key)
 	c.Count(&m.Number)
-	c.Bool(&m.Hinted)
+	c.Flags(&m.Hinted, &m.Awaited)
 	m.Makers.fields(c)
 	codec.List(c, &m.Doubts, doubtFields)
 	c.Span(&m.For)

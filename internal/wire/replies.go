@@ -226,8 +226,8 @@ func (m *Answer) fields(c *codec.Codec) {
 	c.Bool(&m.Superseded)
 }
 
-// Advanced says how far a binding has got in a long prompt or rebuild. It comes for each SecuredEvery of work,
-// and every AdvancedEvery if that is sooner.
+// Advanced says how far a binding has got in a long prompt or rebuild. It comes every AdvancedEvery, and
+// for each SecuredEvery of work whose outputs no reader waits for.
 type Advanced struct {
 	Ref
 	Length int

@@ -25,6 +25,9 @@ const (
 	minRate, restingRate = 2 << 20, 8 << 20
 )
 
+// IsLong reports whether a round trip has queued for longer than any copy is worth.
+func IsLong(queueing time.Duration) bool { return queueing > maxTarget }
+
 // Lane is one use of the rate. Each gets all of it, so that none can starve another.
 type Lane int
 
@@ -65,7 +68,7 @@ func (r *Rate) BytesPerSecond() float64 { return max(cmp.Or(r.bytesPerSecond, re
 // Several peers can fill a cable before an interval has ended, and a dropped packet costs a stream 200 ms.
 // So a queue beyond any target gets time to shrink at once. That neither marks the rate nor lowers its floor.
 func (r *Rate) Observe(queueing, exposed time.Duration, now clock.Time) {
-	if queueing > maxTarget && r.BytesPerSecond() > minRate {
+	if IsLong(queueing) && r.BytesPerSecond() > minRate {
 		shrunkAt := now + min(queueing-maxTarget, interval)
 		r.freeAt[Sending], r.freeAt[Receiving] = max(r.freeAt[Sending], shrunkAt), max(r.freeAt[Receiving], shrunkAt)
 	}

@@ -100,6 +100,14 @@ func stretched[T ~int | ~int64](limit T, leeway float64) T { return times(limit,
 // used most, and 0 for one that has used nothing or when there is no overload.
 func (r *Request) blame() float64 { return r.Overload * (1 - r.Leeway) }
 
+// patience is how much longer a prompt that takes some time may wait than a short one.
+func (r *Request) patience(own time.Duration) time.Duration {
+	if wire.PromptSize(own) == 0 {
+		return 0
+	}
+	return times(longPatience*own, 1-r.blame())
+}
+
 // spare is the share of memory that a request must leave to other clients.
 func (r *Request) spare() float64 {
 	if r.Contested {
@@ -135,7 +143,7 @@ func (f *Fleet) excessWait(h *Holder, request *Request, positions int, now clock
 	if size := wire.PromptSize(own); size > 0 {
 		// In an overload short prompts use all the spare time, so this one waits for the whole backlog.
 		ahead := max(r.Waits[size], times(r.Backlog, request.blame()))
-		wait = max(wait, drained(h, ahead, now)+standing-times(longPatience*own, 1-request.blame()))
+		wait = max(wait, drained(h, ahead, now)+standing-request.patience(own))
 	}
 	return max(wait-stretched(wire.MaxWait, request.Leeway), 0)
 }

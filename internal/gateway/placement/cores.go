@@ -98,7 +98,7 @@ func (f *Fleet) waitForCores(h *Holder, positions int, now clock.Time) (wait tim
 // coresAdmit returns the limit that a prompt would pass on a holder's cores, or nil.
 func (f *Fleet) coresAdmit(h *Holder, request *Request, positions int, now clock.Time) *limit {
 	wait, guessed := f.waitForCores(h, positions, now)
-	if excess := wait - stretched(wire.MaxWait, request.Leeway); excess > 0 {
+	if excess := wait - request.patience(f.likelyTime(h, positions)) - stretched(wire.MaxWait, request.Leeway); excess > 0 {
 		return &limit{cause: "has too many prompts waiting for its machine's cores", lasts: excess, guessed: guessed}
 	}
 	return nil

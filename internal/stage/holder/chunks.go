@@ -11,6 +11,7 @@ import (
 type chunkSender struct {
 	link    *link.Session // nil until it begins
 	chunks  []*store.Chunk
+	awaited bool            // see wire.CopyTurn
 	fetched int             // of chunks
 	turns   []wire.TurnSent // that they make up
 }
@@ -27,7 +28,7 @@ func (h *Holder) sendChunks(q *chunkSender, now clock.Time) (over bool) {
 		if c.Ready() {
 			h.coder.SendWith(q.link, &wire.Chunk{
 				Stage: h.config.Stage, Key: c.Key(), Number: c.Number, Hinted: c.HintedUntil > 0 && h.draining, For: max(c.Expires()-now, 0),
-				Makers: h.withoutParted(c.Makers), Doubts: c.Doubts.Send(q.link),
+				Makers: h.withoutParted(c.Makers), Doubts: c.Doubts.Send(q.link), Awaited: q.awaited,
 			}, c.Bytes)
 			h.windowOf(q.link).sent += len(c.Bytes)
 		} else if !c.Lost() {

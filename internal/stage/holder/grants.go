@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/base/pace"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -40,6 +41,18 @@ func (h *Holder) received(s *link.Session, bytes int, exposed time.Duration, now
 		h.scheduler.QueueGrant(s, now)
 	}
 	w.received += bytes
+}
+
+// receivedChunk is received for a cached prefix. One that a request waits for is paced only while it meets a queue.
+func (h *Holder) receivedChunk(s *link.Session, bytes int, awaited bool, now clock.Time) {
+	if !awaited || pace.IsLong(s.Queueing()) {
+		h.received(s, bytes, 0, now)
+		return
+	}
+	w := h.windowOf(s)
+	if w.received += bytes; w.received >= h.halfWindow() {
+		h.Grant(s)
+	}
 }
 
 func (h *Holder) takeGrant(s *link.Session, bytes int, now clock.Time) {

@@ -305,7 +305,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.TurnSent:
 		h.takeTurn(m, now)
 	case *wire.Chunk:
-		h.received(s, len(payload), 0, now)
+		h.receivedChunk(s, len(payload), m.Awaited, now)
 		return h.takeCachedChunk(s, m, payload, now)
 	case *wire.Remnant:
 		h.received(s, len(payload), 0, now)

@@ -274,10 +274,12 @@ func (h *Holder) blank(b *binding, outputs []byte, from int) {
 	}
 }
 
-// tellAdvanced keeps what a loss would leave untold small. An heir's work on that would pass for progress.
+// tellAdvanced does so often where nothing else shows how far a binding has got: in a rebuild, or behind its reader.
+// After a loss, an heir's work on what was left untold would pass for progress.
 func (h *Holder) tellAdvanced(b *binding, now clock.Time) {
 	untold := h.costs.Bulk * time.Duration(b.log.Len()-max(b.service.told, b.loadTo))
-	if untold >= wire.SecuredEvery || now-max(b.advancedAt, b.workSince) > wire.AdvancedEvery {
+	unseen := b.resume > 0 || b.service.read > b.log.Len()
+	if unseen && untold >= wire.SecuredEvery || now-max(b.advancedAt, b.workSince) > wire.AdvancedEvery {
 		b.service.told, b.advancedAt = b.log.Len(), now
 		h.coder.Send(b.owner.link, &wire.Advanced{Ref: wire.Ref{Binding: b.id}, Length: b.service.told, At: now})
 	}

@@ -105,7 +105,9 @@ func (h *Holder) findTurn(s *link.Session, m *wire.FindTurn) {
 }
 
 func (t *idleTurns) takeCopyTurn(m *wire.CopyTurn) {
-	if i := slices.IndexFunc(t.list, func(turn idleTurn) bool { return turn.hint == m.Hint }); i >= 0 && !t.sends(m.Hint) {
+	if t.sends(m.Hint) {
+		t.sending.awaited = t.sending.awaited || m.Awaited
+	} else if i := slices.IndexFunc(t.list, func(turn idleTurn) bool { return turn.hint == m.Hint }); i >= 0 {
 		turn := &t.list[i]
 		turn.to, turn.due, turn.awaited, t.due = m.To, true, turn.awaited || m.Awaited, true
 	}
@@ -162,7 +164,7 @@ func (h *Holder) startTurnCopy(awaited bool, now clock.Time) {
 			continue
 		}
 		sent := h.sentOf(turn)
-		t.sending = chunkSender{link: h.links.Open(turn.to, now), turns: []wire.TurnSent{sent}}
+		t.sending = chunkSender{link: h.links.Open(turn.to, now), turns: []wire.TurnSent{sent}, awaited: awaited}
 		for _, key := range sent.Keys[min(t.sentBefore(turn), len(sent.Keys)):] {
 			if c := h.store.Find(key, now); c != nil {
 				t.sending.chunks = append(t.sending.chunks, c)

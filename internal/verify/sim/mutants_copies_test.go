@@ -85,7 +85,7 @@ var copiesMutants = []policyMutant{
 		{"stage/holder/reimport.go", "return costsNothing || diskKeepsUp", "return diskKeepsUp && false"},
 	}},
 	{"loaded copies stay in idle memory", "TestAnImportErrorWithNoDiskCostsNoRebuild", []patch{
-		{"stage/holder/reimport.go", "h.free() > h.capacity()/2", "false"},
+		{"stage/holder/reimport.go", "h.free() > 0", "false"},
 	}},
 	{"no second copy in memory", "TestWithNoDiskNoSecondCopyKeepsOutARequestOrItsStandby", []patch{
 		{"gateway/steer/copies.go", "long && !h.Report.Diskless", "long"},
