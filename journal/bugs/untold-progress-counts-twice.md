@@ -6,8 +6,8 @@
 
 **Cause.** A stage told how far it had got only every 5 s, so the gateway took the second heir's positions for new.
 
-**Fix.** It also tells after each 0.1 s of work. A loss leaves less than that untold, and an heir's first news already counts for nothing.
+**Fix.** In a rebuild, or behind its reader, it also tells after each 0.1 s of work, with its next message. A loss leaves less than that untold, and an heir's first news already counts for nothing.
 
 **Test.** `TestARebuildOfWhatALostHeirComputedIsNoProgress`, which failed without the fix.
 
-**Cost.** Ten small messages a second from a stage that computes long prompts. That request now fails as `stalled`, as the limit of 30 s says.
+**Cost.** Ten small messages a second from a stage that rebuilds. That request now fails as `stalled`, as the limit of 30 s says.

@@ -281,7 +281,7 @@ func (h *Holder) tellAdvanced(b *binding, now clock.Time) {
 	unseen := b.resume > 0 || b.service.read > b.log.Len()
 	if unseen && untold >= wire.SecuredEvery || now-max(b.advancedAt, b.workSince) > wire.AdvancedEvery {
 		b.service.told, b.advancedAt = b.log.Len(), now
-		h.coder.Send(b.owner.link, &wire.Advanced{Ref: wire.Ref{Binding: b.id}, Length: b.service.told, At: now})
+		h.coder.SendLater(b.owner.link, &wire.Advanced{Ref: wire.Ref{Binding: b.id}, Length: b.service.told, At: now})
 	}
 }
 

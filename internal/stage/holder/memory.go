@@ -89,8 +89,11 @@ func (h *Holder) spare() int64 { return h.store.Spare() + h.spentBytes() }
 // to grow to, and the results that are kept.
 func (h *Holder) committed() int64 { return h.stats.ReservedBytes + h.remnants.bytes }
 
-// storeRoom is how much the store could grow before the limit itself is reached.
-func (h *Holder) storeRoom() int64 { return h.config.Memory - h.memory.claimed - h.store.Memory() }
+// storeRoom is how much the store could grow before the limit itself is reached. It has its buffers also while
+// bindings are over a limit that was lowered, or a standby would be dropped on its way to the disk.
+func (h *Holder) storeRoom() int64 {
+	return h.config.Memory - min(h.memory.claimed, h.capacity()) - h.store.Memory()
+}
 
 // heldBy is the bytes of a binding's state and log that are in memory.
 func (h *Holder) heldBy(b *binding) int64 {
