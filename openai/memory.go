@@ -5,6 +5,7 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/base/shares"
+	"fernhollow.example/baton/internal/sys/tuning"
 	"fernhollow.example/baton/model"
 )
 
@@ -71,8 +72,7 @@ func (s *Server) reserveMemory(c *completion, account *account) error {
 func (s *Server) reserveIn(c *completion, account *account, kept, logprobs *pool) error {
 	by := payer{kept, account.holder(), c.Tier == baton.Batch && kept == s.kept.common}
 	c.memory, c.forecast = by.open(keptAllowance), payer{logprobs, by.holder, by.batch}.open(0)
-	_, budget := logprobs.Usage()
-	if !c.forecast.Reserve(min(c.mostLogprobBytes(&s.spec), int(budget/3))) { // so that any size gets in
+	if !c.forecast.Reserve(c.mostLogprobBytes(&s.spec)) {
 		return errTooManyLogprobs
 	}
 	parts, fit := s.prefixes.take(c.Prompt, by)
@@ -96,7 +96,7 @@ func (c *completion) mostLogprobBytes(spec *model.Spec) int {
 	if !c.stream {
 		each += scoreOverhead + c.topLogprobs*logprobBytes
 	}
-	return (c.MaxTokens - len(c.Seen)) * each
+	return min((c.MaxTokens-len(c.Seen))*each, int(logprobsBudget(tuning.Memory())/3)) // so that any size gets in
 }
 
 // chargeRelay has a completion that runs in another cell pay for its own copy of the prompt.

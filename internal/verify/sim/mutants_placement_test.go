@@ -34,6 +34,15 @@ var placementMutants = []policyMutant{
 	{"replicas by place", "TestAZonesLossLeavesMostStreamsAlone", []patch{
 		{"gateway/placement/fleet.go", "if !f.ByName {", "if false {"},
 	}},
+	{"claims", "TestManyGatewaysAdmitAsManyPromptsAsOne", []patch{
+		{"gateway/placement/claims.go", "if gateways == 1 ||", "if gateways > 0 ||"},
+	}},
+	{"fresh reports for a claim", "TestOnlyOneGatewayGivesTheLastPlaceAway", []patch{
+		{"gateway/placement/claims.go", "slices.Clone(column)", "nil"},
+	}},
+	{"a turn waits for its copy", "TestATurnIsAcceptedOnceItsCachedPrefixHasACopy", []patch{
+		{"gateway/steer/turns.go", "if chunks == 0 ||", "if chunks >= 0 ||"},
+	}},
 	{"gaps at survivors", "TestGatewaysShareTheRoomInABurst", []patch{
 		{"gateway/placement/headroom.go", " - r.gaps(bytes)", ""},
 	}},
