@@ -31,7 +31,7 @@ func (f *Fleet) Claims(route []*Holder, request *Request, now clock.Time) (claim
 	ownPart := wire.MaxWait / time.Duration(gateways)
 	for _, h := range route {
 		positions, stage, bytes := request.ToCompute(h), &f.headroom[h.Stage], f.claim(h, request)
-		fillsStage := (stage.added+bytes)*int64(gateways) > stage.unused(bytes)
+		fillsStage := stage.domains > 0 && (stage.added+bytes)*int64(gateways) > stage.unused(bytes)
 		fillsHolder := bytes*int64(gateways) > h.Report.Memory-f.claimed(h)
 		if fillsStage || fillsHolder || drained(h, h.Report.Backlog, now)+f.likelyTime(h, positions) > ownPart {
 			room := wire.Room{Generations: 1, Bytes: f.Bytes(h.Stage, request)}
