@@ -1,6 +1,6 @@
 # A lowered memory limit dropped standbys that the disk had room for
 
-**Found by** a model developer, when [another fix](copy-lags-long-calls.md) changed the moment at which copies came in three tests.
+**Found by** a model developer, when [a try at another fix](copy-lags-long-calls.md) changed the moment at which copies came in three tests.
 
 **How it showed.** A stage's limit fell below what it held, as when another stage joins its container. It dropped 33 of 37 standbys.
 
@@ -8,6 +8,6 @@
 
 **Fix.** The store always has its buffers.
 
-**Test.** `TestStandbysLeaveTheDiskOnceThereIsRoom`, which failed without the fix.
+**Test.** `TestALoweredMemoryLimitDropsNoStandby`, which failed without the fix.
 
 **Cost.** A stage that is over its new limit may take a sixteenth of that more, until the standbys have left.

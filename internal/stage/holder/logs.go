@@ -108,9 +108,9 @@ func (h *Holder) topUp(b *binding, length int) {
 	h.pump(b)
 }
 
-// copyLag is how far a binding's standby may fall behind. It gets all of a prompt that has been computed.
+// copyLag is how far a binding's standby may fall behind.
 func (b *binding) copyLag(f *feed) int {
-	if f.Next() < b.copyDue || f.Next() < b.prompt && b.log.Len() >= b.prompt {
+	if f.Next() < b.copyDue {
 		return 0
 	}
 	return b.owner.copyLag

@@ -157,6 +157,8 @@ type ExportView struct {
 	Awaited, CatchUp, CaughtUp bool
 	// Second is set if another copy of the same binding has more.
 	Second bool
+	// LacksPrompt is set if the source has computed its whole prompt, and the standby lacks some of that.
+	LacksPrompt bool
 }
 
 // View returns the state of an export that is being offered.
@@ -168,6 +170,7 @@ func (e Export) View() ExportView {
 	return ExportView{
 		Link: f.Link, Behind: b.exportable(f) - f.Next(), Lag: b.copyLag(f), PromptLeft: b.known - b.released,
 		Awaited: b.yielding, CatchUp: f.catchUp, CaughtUp: f.caughtUp, Second: f.Next() < b.copied,
+		LacksPrompt: f.Next() < b.prompt && b.log.Len() >= b.prompt,
 	}
 }
 

@@ -111,6 +111,9 @@ func (s *scheduler) QueueExport(e holder.Export) {
 	if v.PromptLeft > 1 {
 		v.Lag = max(v.Lag, int(promptCopyTime/max(s.sizes.bulk, 1)))
 	}
+	if v.LacksPrompt && s.sizes.mixed { // the lag is what one call rebuilds, which is then much of a prompt
+		v.Lag = 0
+	}
 	if v.CatchUp { // so that what is left for the handover fits one export
 		v.Lag = min(v.Lag, piece/2)
 	}

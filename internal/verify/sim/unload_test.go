@@ -123,3 +123,16 @@ func TestAResumeGoesWhereItDisplacesNoStandby(t *testing.T) {
 		}
 	}
 }
+
+// Copies keep coming while the standbys go to the disk.
+func TestALoweredMemoryLimitDropsNoStandby(t *testing.T) {
+	t.Parallel()
+	s := costly(t, oneStage, standbys, func(s *setup) { s.stateBytes, s.stepDelay, s.cost = 256, 20*time.Millisecond, 200*time.Microsecond })
+	for range 20 {
+		s.awaitTokens(s.request(3000, 900), 1)
+	}
+	s.eachDisk(func(d *disk) { d.slowness = 5 * time.Millisecond })
+	lost := s.count(record.Lost, s.gateway())
+	s.crowdOutStandbys()
+	s.expect(s.count(record.Lost, s.gateway()) == lost, "%d standbys were dropped", s.count(record.Lost, s.gateway())-lost)
+}
