@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/verify/known"
@@ -132,7 +133,12 @@ func TestALoweredMemoryLimitDropsNoStandby(t *testing.T) {
 		s.awaitTokens(s.request(3000, 900), 1)
 	}
 	s.eachDisk(func(d *disk) { d.slowness = 5 * time.Millisecond })
-	lost := s.count(record.Lost, s.gateway())
+	standbys := map[*client]*owner.Binding{}
+	for _, c := range s.clients {
+		standbys[c] = c.stream.generation.Spare(0)
+	}
 	s.crowdOutStandbys()
-	s.expect(s.count(record.Lost, s.gateway()) == lost, "%d standbys were dropped", s.count(record.Lost, s.gateway())-lost)
+	for c, standby := range standbys {
+		s.expect(standby != nil && c.stream.generation.Spare(0) == standby, "client %d has lost its standby", c.number)
+	}
 }
