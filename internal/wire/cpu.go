@@ -38,7 +38,10 @@ func (m CPU) Short() bool { return m.Queued || m.Stopped }
 func (m *CPU) fields(c *codec.Codec) {
 	c.Float(&m.Used)
 	c.Float(&m.Waited)
-	c.Flags(&m.Queued, &m.Stopped, &m.Stalled)
+	pinned := m.FirstCore != 0
+	c.Flags(&m.Queued, &m.Stopped, &m.Stalled, &pinned)
 	c.Byte(&m.EnginePercent)
-	c.Byte(&m.FirstCore)
+	if pinned {
+		c.Byte(&m.FirstCore)
+	}
 }

@@ -16,5 +16,6 @@
 | --- | --- |
 | Counting only the time that an engine had a core | That fell to a tenth on crowded cores. 49 were accepted, and waited up to 27 s |
 | The same limit for long prompts as for short ones | Two of six long prompts got in, where nothing else was late |
+| Sending the first core in every report, also when it is 0 | That one byte alone took a run of `TestCopiesLeaveTheCableToTokens` from 62 to 136 ms, over its limit. Of 60 seeds, three were over it with the byte and none without, at the same median. That tail was not traced |
 
 **Not covered.** The CPU time of an engine in another process is not seen.
