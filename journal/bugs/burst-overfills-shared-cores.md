@@ -18,4 +18,6 @@
 | The same limit for long prompts as for short ones | Two of six long prompts got in, where nothing else was late |
 | Sending the first core in every report, also when it is 0 | That one byte alone took a run of `TestCopiesLeaveTheCableToTokens` from 62 to 136 ms, over its limit. Of 60 seeds, three were over it with the byte and none without, at the same median. That tail was not traced |
 
+**A wrong test.** `TestStreamsComeHomeSoonAfterAStagesRestart` killed a first stage and a last, and wanted over half of their streams back. Those of a first stage get a new home by design, so it passed only if the last had more: on three of six seeds. It now wants three quarters of the last one's.
+
 **Not covered.** The CPU time of an engine in another process is not seen.

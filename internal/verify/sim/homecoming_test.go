@@ -7,22 +7,33 @@ import (
 	"fernhollow.example/baton/internal/record"
 )
 
+// A stream that loses the first of two stages gets a new home instead, wherever that has gone.
 func TestStreamsComeHomeSoonAfterAStagesRestart(t *testing.T) {
 	t.Parallel()
 	file := fleetWorkload("packed", faultPlan{Do: "kill", Target: "random-stage", Count: 2, RestartAfter: 1})
 	file.Faults[0].At, file.Duration = 16, 21 // once the fleet's own warm-up is over
 	file.Traffic[0].Streams, file.Traffic[0].Output = 400, lengths{1500, 0.1, 2000}
 	r, returned := newReplay(file, replayOptions{}), 0
-	first := len(r.processes)
+	had, left := map[*process]int{}, 0
+	r.at(file.Faults[0].At-0.001, func() {
+		for _, p := range r.processes {
+			had[p] = p.live()
+		}
+	})
 	r.at(file.Duration, func() {
-		for _, successor := range r.processes[first:] {
-			returned += successor.live()
+		for _, p := range r.processes {
+			switch streams, old := had[p]; {
+			case p.info.Stage == 0:
+			case !old:
+				returned += p.live()
+			case p.dead:
+				left += streams
+			}
 		}
 	})
 	r.run()
-	left := r.sampleAt(file.Duration).failovers
-	measured(t, "%d stages failed over, and %d were home 5 s later", left, returned)
-	if left == 0 || 2*returned <= left || len(r.problems) > 0 {
+	measured(t, "%d last stages failed over, and %d were home 5 s later", left, returned)
+	if left == 0 || 4*returned <= 3*left || len(r.problems) > 0 {
 		t.Errorf("want most, and no problems: %v", r.problems)
 	}
 }
