@@ -14,4 +14,6 @@
 
 **Test.** `TestLinesOutliveACollectorThatReadsAndLaterEmpties`, which failed without the fix.
 
-**Cost.** A gateway holds its live file in memory, so files end at 16 MiB and not 64. Each line is written twice. If the disk has no room for the copy, the finished file is only renamed, so a `copytruncate` that spans that very moment can still lose lines.
+**Cost.** A gateway holds its live file in memory, so files end at 16 MiB and not 64. Each line is written twice.
+
+**A second shape.** If the disk has no room for the copy, the finished file is only renamed. Another model tester lost 108 of 953 requests to a `copytruncate` that spanned that moment. The gateway now watches such a file, and saves its lines again if it shrinks (`TestLinesOutliveTheEmptyingOfAFileThatCouldNotBeCopied`). After an exit nobody watches, [as with a folder's move](folder-move-loses-finished-file.md).

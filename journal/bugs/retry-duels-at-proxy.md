@@ -10,6 +10,6 @@
 
 **Test.** `TestARetryEndsTheTryThatItsClientLeftOpen`, with one proxy and with two. It failed without the fix.
 
-**Cost.** If the first try had itself been resumed, it can still cut the retry once for each such resume. The client then tries again, as at a gateway.
+**Cost.** A first try that had itself been resumed [could cut the retry](abandoned-try-fails-its-retry.md).
 
 **What was rejected.** A table of completions at the proxy would miss a retry through another proxy. Never resuming such a cut would fail a stream whose own late try had caused it.

@@ -46,6 +46,9 @@ type Pool struct {
 	config  Config
 	targets []target
 
+	// latest has the stream that was opened last with each ticket of a caller's.
+	latest sync.Map
+
 	mu      sync.Mutex
 	watch   *watch // nil while idle
 	users   int

@@ -93,8 +93,11 @@ func (p *Pool) Open(ctx context.Context, generation Generation) (*Stream, error)
 		s.ticket, s.ownTicket = ticket.New(), true
 	}
 	s.cursor = []byte(generation.Header.Get(CursorHeader))
+	if !s.ownTicket {
+		p.latest.Store(s.ticket, s) // before it cuts the earlier one
+	}
 	if err := s.connect(nil); err != nil {
-		p.release()
+		s.release()
 		return nil, err
 	}
 	s.header = s.conn.reply.Header
@@ -157,7 +160,9 @@ func (s *Stream) read() Event {
 	case errors.Is(err, ErrSuperseded):
 		s.giveWayOrResume()
 	case err != nil:
-		s.strays++
+		if errors.Is(err, errSilent) { // A gateway that hangs up has ended its try, but one that was paused may yet start it.
+			s.strays++
+		}
 		s.resume(err)
 	case event.renews:
 		s.cursor = append(s.cursor[:0], event.Cursor...)
@@ -177,7 +182,8 @@ func (s *Stream) read() Event {
 // giveWayOrResume leaves the completion to a try of the caller's. If both resumed, each would cut the other for ever.
 func (s *Stream) giveWayOrResume() {
 	callerRetries := !s.ownTicket || s.generation.CallerResumes || s.generation.Header.Get(CursorHeader) != ""
-	if s.strays--; s.strays < 0 && callerRetries {
+	latest, _ := s.pool.latest.Load(s.ticket)
+	if s.strays--; s.strays < 0 && callerRetries || latest != nil && latest != s {
 		s.end(ErrSuperseded)
 	} else {
 		s.resume(ErrSuperseded)
@@ -217,6 +223,13 @@ func (s *Stream) end(err error) {
 	}
 	s.conn, s.err = nil, err
 	s.watch.count(s.counts.ending(err))
+	s.release()
+}
+
+func (s *Stream) release() {
+	if !s.ownTicket {
+		s.pool.latest.CompareAndDelete(s.ticket, s)
+	}
 	s.pool.release()
 }
 

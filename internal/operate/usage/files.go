@@ -50,6 +50,8 @@ type folder struct {
 	placed int
 	// finished has the lines of the file before this one. A collector of the whole folder may remove that too, unread.
 	finished []byte
+	// uncopied is that file's path, if there was no room to copy it. A collector may still empty it.
+	uncopied string
 	// rescued has the lines that a collector may have missed, until they are in a file again.
 	rescued []byte
 }
@@ -81,6 +83,7 @@ func (f *folder) append(lines []byte) error {
 // checkFile lets go of the file once a collector has moved, removed or emptied it, and keeps the lines that the collector
 // may have missed. Unless it was only moved, that is all of them: a collector reads first, and discards at any time after.
 func (f *folder) checkFile() {
+	f.checkUncopied()
 	if f.file == nil {
 		return
 	}
@@ -98,6 +101,15 @@ func (f *folder) checkFile() {
 	}
 	f.rescued, f.finished = append(f.rescued, missed...), nil
 	f.closeFile()
+}
+
+func (f *folder) checkUncopied() {
+	if f.uncopied == "" {
+		return
+	}
+	if info, err := os.Stat(f.uncopied); err == nil && info.Size() < int64(len(f.finished)) {
+		f.rescued, f.finished, f.uncopied = append(f.rescued, f.finished...), nil, ""
+	}
 }
 
 // saveRescued gives the rescued lines a file that appears whole and never grows, so none is rescued twice.
@@ -123,13 +135,14 @@ func (f *folder) endFile() error {
 		return err
 	}
 	defer f.closeFile()
-	f.finished = f.lines
+	f.finished, f.uncopied = f.lines, ""
 	if f.publish(f.newName(), f.lines) == nil {
 		_ = os.Remove(f.file.Name()) // lines that are there twice change no sum
 		return nil
 	}
 	// A full disk still has room for a name.
-	if err := os.Rename(f.file.Name(), filepath.Join(f.dir, f.newName())); errors.Is(err, fs.ErrNotExist) {
+	f.uncopied = filepath.Join(f.dir, f.newName())
+	if err := os.Rename(f.file.Name(), f.uncopied); errors.Is(err, fs.ErrNotExist) {
 		f.rescued = append(f.rescued, f.lines...)
 	}
 	return nil

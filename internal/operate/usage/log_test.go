@@ -2,6 +2,7 @@ package usage
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -163,6 +164,24 @@ func TestKnownAMoveOfTheFolderAcrossAnExitLosesLines(t *testing.T) {
 		}
 	})
 	known.Fails(t, "folder-move-loses-finished-file", verdict)
+}
+
+func TestLinesOutliveTheEmptyingOfAFileThatCouldNotBeCopied(t *testing.T) {
+	f := newFolder(t.TempDir())
+	saved := line{V: version, ID: strings.Repeat("ab", 12), Accepted: time.Now(), Key: "a", Tier: "standard", Outcome: openai.Completed}
+	must(t, f.append(saved.appendTo(nil)))
+	collector, err := os.OpenFile(f.file.Name(), os.O_RDWR, 0)
+	must(t, err)
+	defer collector.Close()
+	hour := f.hour
+	f.hour += strings.Repeat("x", 255-len(f.newName())) // The name of a copy's draft is then too long.
+	must(t, f.endFile())
+	f.hour = hour
+	must(t, collector.Truncate(0))
+	must(t, errors.Join(f.sync(), f.saveRescued()))
+	if got := sumOf(t, f.dir); got.Rows[0].Requests != 1 {
+		t.Errorf("got %+v", got)
+	}
 }
 
 func TestAnExitWaitsForAFullDiskAndTellsOfWhatItLoses(t *testing.T) {

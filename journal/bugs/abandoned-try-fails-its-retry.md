@@ -1,0 +1,15 @@
+# An abandoned first try took the work back from its retry (partly open)
+
+**Found by** a model tester, who was checking [the fix for duels](retry-duels-at-proxy.md).
+
+**How it showed.** A gateway was drained, and the proxy resumed a request whose client had gone. The client's retry with its ticket got 502, and the first try completed and was billed. With pauses of gateways, 26 of 803 such retries failed.
+
+**Cause.** A stream that is superseded resumes once for each earlier try of its own, since one of those may have come late. It counted every lost connection, and spent that allowance on the client's retry.
+
+**Fix.** Only a gateway that fell silent counts, since one that hangs up has ended its try. And a stream gives way at once if its proxy has a later one with the same ticket.
+
+**Test.** `TestARetryOutlastsAFirstTryThatWasResumed`.
+
+**Cost.** A map entry for each running request that brings its own ticket.
+
+**Still open.** After a silent gateway, a retry at another proxy still loses once (`TestKnownARetryAtAnotherProxyLosesToItsFirstTry`). The cut would have to say whose try caused it, and stages pass no such name back. Giving every stream one more resume only moves the duel: whichever has more of them wins.
