@@ -470,4 +470,32 @@ func (c *cluster) directoryOutages(ctx context.Context) {
 	}
 }
 
+// killLinks parts a gateway from one other machine after another. It reserves neither, so other faults strike both ends and the link's carrier.
+func (c *cluster) killLinks(ctx context.Context, number int) {
+	r := rand.New(rand.NewPCG(*seed, uint64(2000+number)))
+	for time.Sleep(3 * time.Second); ctx.Err() == nil; time.Sleep(between(r, 0, time.Second)) {
+		g := c.gateways[number%len(c.gateways)]
+		one := pick(r, where(c.stages, func(n *node) bool { return n.host != g.host })...)
+		how := pick(r, strings.Split(*deadHow, ",")...)
+		j := c.newInjection(r, "dead"+how+"-machine", where(c.stages, func(n *node) bool { return n.host == one.host }))
+		j.Other = g.name
+		switch hold := between(r, 3*time.Second, 10*time.Second); how {
+		case "link":
+			filter(hold, both(j.me, g.ip, "drop")...)
+		case "cable": // for all processes of the two machines
+			filter(hold, both(ips(where(c.all, func(n *node) bool { return n.host == one.host })), ips(where(c.all, func(n *node) bool { return n.host == g.host })), "drop")...)
+		case "route":
+			filter(hold, both(j.me, g.ip, "reject with icmp host-unreachable")...)
+		case "often":
+			filter(hold, both(j.me, g.ip, "numgen random mod 100 < 40 drop")...)
+		case "large":
+			filter(hold, both(j.me, g.ip, "meta length > 600 drop")...)
+		default:
+			must(fmt.Errorf("no dead link %q", how))
+		}
+		j.To, j.Back = now(), now()
+		rec.add(func(r *Record) { r.Faults = append(r.Faults, j.Fault) })
+	}
+}
+
 func (c *cluster) expect(p *proc) { c.mu.Lock(); p.expected = true; c.mu.Unlock() }

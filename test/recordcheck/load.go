@@ -478,6 +478,7 @@ func (cl *client) try(x *exchange, target *node, body obj) *Try {
 		case bytes.HasPrefix(line, []byte("data: ")):
 			payload = line[6:]
 		case bytes.HasPrefix(line, []byte("event: ")) && x.Path == "/v1/responses":
+		case string(line) == ": keep-alive" && t.Quiet > 15_000*ms: // any stream has one after 20 s of silence
 		case len(line) > 0 && x.Via != "resume":
 			x.odd("a line %.40q in a stream that is not resumable", line)
 		case bytes.HasPrefix(line, []byte("id: ")):

@@ -53,6 +53,8 @@ var (
 	zones           = flag.Int("zones", 0, "deal machines, gateways and members to this many zones")
 	cellSize        = flag.String("cells", "", "REPLICAS,GATEWAYS: the least size of a cell, which only recmodel can set")
 	noDirectory     = flag.String("nodir", "", "AWAY,BACK: take the whole directory away for so long and bring it back for so long, in turn, beside the other faults")
+	deadLinks       = flag.Int("dead-links", 0, "keep this many links between a gateway and a machine dead, each for 3 to 10 s, beside the other faults")
+	deadHow         = flag.String("dead-how", "link", "link (drops all), cable (for both whole machines), route (unreachable), often (drops 40%) or large (drops large packets)")
 	tiers           = flag.Bool("tiers", false, "give the three API keys the three tiers, and send service_tier")
 	late            = flag.Duration("late", 0, "a client that resumes by itself first waits for up to this long")
 	arrivals        = flag.Duration("arrivals", 0, "also start a request this often, however many are waiting")
@@ -173,6 +175,9 @@ func play() {
 	var wg sync.WaitGroup
 	wg.Go(func() { c.nemesis(ctx) })
 	wg.Go(func() { c.directoryOutages(ctx) })
+	for i := range *deadLinks {
+		wg.Go(func() { c.killLinks(ctx, i) })
+	}
 	for i := range *badClients {
 		wg.Go(func() { newClient(c, -1-i).misbehave(ctx) })
 	}

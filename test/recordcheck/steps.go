@@ -171,8 +171,8 @@ func (g *grid) judge(stage, p, i int) outcome {
 		}
 		return twice
 	}
-	switch reader := g.passed[0][p+1]; {
-	case token < 0, seenBy(x.at), reader != nil && reader.at < x.at, q.End == "done" && q.Tries[len(q.Tries)-1].Ended < x.at:
+	switch reader := g.passed[0][p+1]; { // a token takes a step delay to leave, so whoever had it sooner had an earlier run's
+	case token < 0, seenBy(x.at + g.delay), reader != nil && reader.at < x.at+g.delay, q.End == "done" && q.Tries[len(q.Tries)-1].Ended < x.at:
 		return rebuild
 	case !q.Stream, !slices.ContainsFunc(g.resumes, func(t *Try) bool {
 		return t.Sent > g.runs[stage][p][i-1].at-20*ms && t.Sent < x.at+20*ms && t.Seen <= token

@@ -25,13 +25,14 @@ func (j *injection) troubleEngine(p *proc, verb string) {
 		j.expect(p)
 		rec.add(func(r *Record) { r.Hits = append(r.Hits, Hit{Pid: p.pid, How: "crashed", From: now()}) })
 	}
+	earlier := p.failures()
 	j.signal(p, syscall.Signal(firstSignal+slices.Index(engineTroubles, verb)))
 	switch {
 	case verb == "slowengine":
 		time.Sleep(4 * time.Second)
 	case !fatal:
 		time.Sleep(1600 * time.Millisecond)
-	case !await(5*time.Second, p.hasFailed): // it is idle
+	case !await(5*time.Second, func() bool { return p.failures() > earlier }): // it is idle
 		j.signal(p, syscall.SIGKILL)
 		<-p.done
 	case !await(30*time.Second, p.exited):
@@ -41,9 +42,9 @@ func (j *injection) troubleEngine(p *proc, verb string) {
 	}
 }
 
-func (p *proc) hasFailed() bool {
-	_, err := os.Stat(file(fmt.Sprint("failures-", p.pid)))
-	return err == nil
+func (p *proc) failures() int {
+	data, _ := os.ReadFile(file(fmt.Sprint("failures-", p.pid)))
+	return strings.Count(string(data), "\n")
 }
 
 // storeFile returns the link in /proc to a stage's store, and the name that the file had.
