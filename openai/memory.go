@@ -5,6 +5,7 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/base/shares"
+	"fernhollow.example/baton/internal/sys/tuning"
 	"fernhollow.example/baton/model"
 )
 
@@ -14,14 +15,16 @@ const (
 	// keptBudget bounds that, with as much again for resumes. The first keptAllowance bytes of each request are outside it.
 	keptBudget    = 256 << 20
 	keptAllowance = 32 << 10
-	// logprobsBudget likewise bounds the log-probabilities that running requests may come to keep.
-	logprobsBudget = 512 << 20
 
 	// A token's log-probabilities are kept as its note, and for an unstreamed reply as a score too.
 	noteOverhead  = int(unsafe.Sizeof(""))
 	scoreOverhead = int(unsafe.Sizeof(score{}))
 	logprobBytes  = int(unsafe.Sizeof(model.Logprob{}))
 )
+
+// logprobsBudget likewise bounds the log-probabilities that running requests may come to keep, given the gateway's memory.
+// With as much again for resumes, and the collector's room, they can take half of it.
+func logprobsBudget(memory uint64) int64 { return max(int64(memory/8), 512<<20) }
 
 var (
 	errKeepsTooMuch    = overloaded("this API key's running requests and unread replies hold too much of the gateway's memory")
@@ -93,7 +96,7 @@ func (c *completion) mostLogprobBytes(spec *model.Spec) int {
 	if !c.stream {
 		each += scoreOverhead + c.topLogprobs*logprobBytes
 	}
-	return min((c.MaxTokens-len(c.Seen))*each, logprobsBudget/3) // so that any size gets in
+	return min((c.MaxTokens-len(c.Seen))*each, int(logprobsBudget(tuning.Memory())/3)) // so that any size gets in
 }
 
 // chargeRelay has a completion that runs in another cell pay for its own copy of the prompt.

@@ -7,6 +7,7 @@
 package steer
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -80,18 +81,20 @@ type Gateway struct {
 	running     running.Prompts[*owner.Generation]
 	keeping     keeping
 
-	view      view
-	scope     scope
-	contacts  [][]link.Peer // see relay.Cell
-	spare     spare
-	admission admission
-	ledger    blame.Ledger
-	warnings  []*wire.Warning // unsent
-	checks    checks
-	sentAway  map[departure]clock.Time
-	searches  map[uint64]*search // by generation
-	scouts    []*scout
-	questions questions
+	view        view
+	scope       scope
+	contacts    [][]link.Peer // see relay.Cell
+	spare       spare
+	admission   admission
+	claims      claims
+	turnAnswers map[heldPrefix]turnAnswer
+	ledger      blame.Ledger
+	warnings    []*wire.Warning // unsent
+	checks      checks
+	sentAway    map[departure]clock.Time
+	searches    map[uint64]*search // by generation
+	scouts      []*scout
+	questions   questions
 
 	introductions introductions
 
@@ -139,6 +142,7 @@ func New(config Config) *Gateway {
 // as a client's resume would: under new ids, from the state that stages still hold.
 func (s *Gateway) Start(links *link.Table) {
 	s.links, s.tickAt, s.unrouted = links, 0, s.Generations()
+	s.claims, s.turnAnswers = newClaims(), map[heldPrefix]turnAnswer{}
 	s.Owner.Start(links)
 	s.health.Start(links)
 	s.Relay.Start(links)
@@ -156,6 +160,8 @@ func (s *Gateway) Tick(now clock.Time) {
 		s.tendScope(now)
 		s.tendUnrouted(now)
 		s.lookAtHolders(now)
+		s.expireClaims(now)
+		s.forgetTurnAnswers(now)
 	}
 	s.tendScouts(now)
 	s.Owner.Tick(now)
@@ -163,8 +169,8 @@ func (s *Gateway) Tick(now clock.Time) {
 	if due {
 		s.reconcileSome(now)
 	}
-	// The longest orphans choose their heirs first, so that the short ones can even the rest out.
-	slices.SortStableFunc(s.changed, func(a, b *owner.Generation) int { return b.Length() - a.Length() })
+	// The longest orphans choose their heirs first, so that the short ones can even the rest out. Batch work goes last.
+	slices.SortStableFunc(s.changed, func(a, b *owner.Generation) int { return cmp.Or(batchLast(a, b), b.Length()-a.Length()) })
 	for i := 0; i < len(s.changed); i++ { //nolint:intrange // reconciling one may add to the list
 		g := s.changed[i]
 		planOf(g).changed = false

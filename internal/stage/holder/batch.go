@@ -16,7 +16,8 @@ const slackShare = 32
 type batchUse struct {
 	live              int
 	claimed, reserved int64
-	unsent            int64 // as last reported
+	unsent            int64       // as last reported
+	extras            wire.Extras // likewise
 }
 
 func (b *binding) isBatch() bool { return b.tier == wire.Batch }
@@ -146,7 +147,7 @@ func (h *Holder) keepSlack(now clock.Time) {
 	if h.memory.batch.claimed == 0 {
 		return
 	}
-	lacking := h.capacity()/slackShare - h.free() - h.store.Spare()
+	lacking := h.capacity()/slackShare - h.free() - h.spare()
 	if lacking <= 0 {
 		return
 	}

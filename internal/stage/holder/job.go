@@ -274,6 +274,17 @@ func (h *Holder) blank(b *binding, outputs []byte, from int) {
 	}
 }
 
+// tellAdvanced does so often where nothing else shows how far a binding has got: in a rebuild, or behind its reader.
+// After a loss, an heir's work on what was left untold would pass for progress.
+func (h *Holder) tellAdvanced(b *binding, now clock.Time) {
+	untold := h.costs.Bulk * time.Duration(b.log.Len()-max(b.service.told, b.loadTo))
+	unseen := b.resume > 0 || b.service.read > b.log.Len()
+	if unseen && untold >= wire.SecuredEvery || now-max(b.advancedAt, b.workSince) > wire.AdvancedEvery {
+		b.service.told, b.advancedAt = b.log.Len(), now
+		h.coder.SendLater(b.owner.link, &wire.Advanced{Ref: wire.Ref{Binding: b.id}, Length: b.service.told, At: now})
+	}
+}
+
 // extended does what follows when a binding's log has grown by count outputs.
 func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time) {
 	length := b.log.Len()
@@ -281,9 +292,8 @@ func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time)
 		return
 	}
 	b.noteService(now)
-	if length < max(b.known, b.resume) && now-max(b.advancedAt, b.workSince) > wire.AdvancedEvery && b.role == wire.Current && b.refills == nil {
-		b.advancedAt = now
-		h.coder.Send(b.owner.link, &wire.Advanced{Ref: wire.Ref{Binding: b.id}, Length: length, At: now})
+	if length < max(b.known, b.resume) && b.role == wire.Current && b.refills == nil {
+		h.tellAdvanced(b, now)
 	}
 	h.record(record.Produced, b, length-count, count, b.logSums.latest, now)
 	if !h.verify(b, now) {

@@ -9,7 +9,7 @@ import (
 )
 
 // This file keeps Config.Memory. Generations are admitted on the length that they are expected to
-// reach, and claim memory as they grow. When it runs out, the cheapest thing goes first: finished
+// reach, and claim memory as they grow. When it runs out, the cheapest thing goes first: chunks that an engine has too, then finished
 // turns, then state that waits for a resume, then batch work, then large logs, then standbys, which go to the disk
 // if they can: see unload.go. After that, the youngest generations are preempted: see preemption.go.
 
@@ -82,12 +82,18 @@ func (h *Holder) free() int64 {
 	return h.capacity() - h.memory.claimed - h.overflow() - h.savedNotes.bytes
 }
 
+// spare is the memory that is in use only while nothing else wants it.
+func (h *Holder) spare() int64 { return h.store.Spare() + h.spentBytes() }
+
 // committed is the memory that no new work can have: what running generations above batch work are expected
 // to grow to, and the results that are kept.
 func (h *Holder) committed() int64 { return h.stats.ReservedBytes + h.remnants.bytes }
 
-// storeRoom is how much the store could grow before the limit itself is reached.
-func (h *Holder) storeRoom() int64 { return h.config.Memory - h.memory.claimed - h.store.Memory() }
+// storeRoom is how much the store could grow before the limit itself is reached. It has its buffers also while
+// bindings are over a limit that was lowered, or a standby would be dropped on its way to the disk.
+func (h *Holder) storeRoom() int64 {
+	return h.config.Memory - min(h.memory.claimed, h.capacity()) - h.store.Memory()
+}
 
 // heldBy is the bytes of a binding's state and log that are in memory.
 func (h *Holder) heldBy(b *binding) int64 {
@@ -131,7 +137,7 @@ func (h *Holder) takes(m *wire.Bind, now clock.Time) bool {
 // keepsInMemory reports whether what a standby cannot put on the disk is likely to last. One that only just
 // fits would soon be dropped, and copied again, unless there is nothing else here.
 func (h *Holder) keepsInMemory(bytes int64) bool {
-	used := max(h.committed(), h.memory.claimed-h.memory.batch.claimed) + h.store.Memory() - h.store.Spare()
+	used := max(h.committed(), h.memory.claimed-h.memory.batch.claimed) + h.store.Memory() - h.spare()
 	return used+bytes <= h.capacity()-h.capacity()/8 || len(h.bindings) == 0 && used+bytes <= h.capacity()
 }
 
@@ -157,21 +163,21 @@ func (h *Holder) loadTime() time.Duration {
 	return time.Duration(float64(positions) * h.costs.Import.Slope)
 }
 
-// finalSizes is the fields and notes of the current bindings after their last tokens, and wire.Report.Longest.
-func (h *Holder) finalSizes() (sum wire.Extras, longest int64) {
+// finalSizes is the fields and notes of the current bindings after their last tokens, with batch work apart, and wire.Report.Longest.
+func (h *Holder) finalSizes() (higher, batch wire.Extras, longest int64) {
 	for _, b := range h.bindings {
 		if b.role == wire.Current && b.owner != nil && !b.owner.absent {
-			fields := int64(len(b.sampling.Fields)) + b.decodedBytes
-			sum.Fields, sum.Notes = sum.Fields+fields, sum.Notes+b.finalNoteBytes(h.noteCopies())
+			fields, sum := int64(len(b.sampling.Fields))+b.decodedBytes, &batch
 			if !b.isBatch() {
-				longest = max(longest, h.bytesFor(b.positions)+fields)
+				longest, sum = max(longest, h.bytesFor(b.positions)+fields), &higher
 			}
+			sum.Fields, sum.Notes = sum.Fields+fields, sum.Notes+b.finalNoteBytes(h.noteCopies())
 		}
 	}
 	if h.memory.most <= capacityOf(h.memory.wanted)/8 {
-		return sum, 0
+		return higher, batch, 0
 	}
-	return sum, longest
+	return higher, batch, longest
 }
 
 // reserve counts what a current binding is expected to grow to, or takes it off the count.
