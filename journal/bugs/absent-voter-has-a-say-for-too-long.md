@@ -10,4 +10,6 @@
 
 **Tests.** `TestAVoterThatRestartsUnderAnotherNameIsBack` and `TestADeadVotersMinuteEndsWhileTheDirectoryIsDown`.
 
+**Wrong guess.** Each process first took one place only while it lived, so a second restart left the first voter absent again. A model tester found that. A process that is lost now hands its place on.
+
 **Cost.** None was measured.

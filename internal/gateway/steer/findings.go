@@ -40,11 +40,11 @@ func (s *Gateway) column(stage int) (column []*listing) {
 }
 
 // noteLost is for a holder that has exited, or is delisted and has yet to get that verdict.
-// While the directory is down, only the first happens.
+// While the directory is down, only the first happens. It stands in for any voter whose place it had taken.
 func (c *checks) noteLost(l *listing, now clock.Time) {
 	if court := &c.courts[l.Stage]; (l.admitted() || l.untold()) && !l.conduct.lost {
 		l.conduct.lost = true
-		court.lost = append(court.lostLately(now), lostVoter{l, now, l.Verdict == health.Gone || l.Leaving})
+		court.lost = append(court.absentees([]*listing{l}, now), lostVoter{l, now, l.Verdict == health.Gone || l.Leaving})
 	}
 }
 
