@@ -113,9 +113,6 @@ func (h *Holder) keepOnlyResults(o *owner, now clock.Time) {
 			h.endLeftStream(b, now)
 			continue
 		}
-		if !b.stateless && b.role == wire.Current && !h.draining {
-			continue // see shedAbsent
-		}
 		if !b.stateless {
 			h.handBack(b, now)
 		}
@@ -124,15 +121,6 @@ func (h *Holder) keepOnlyResults(o *owner, now clock.Time) {
 		}
 		if !b.dropped {
 			h.countResults(b, b.claimed-h.deliveredBytes(b))
-		}
-	}
-}
-
-// shedAbsent frees the state of absent owners until some bytes are free.
-func (h *Holder) shedAbsent(bytes int64, now clock.Time) {
-	for _, b := range slices.Backward(h.bindings) {
-		if h.free() < bytes && b.owner != nil && b.owner.absent && !b.stateless {
-			h.handBack(b, now)
 		}
 	}
 }

@@ -372,7 +372,6 @@ func (h *Holder) freeIdle(bytes int64, now clock.Time) bool {
 		return true
 	}
 	h.store.Flush(now)
-	h.shedAbsent(bytes, now)
 	h.shedRetired(bytes, wire.Batch, now)
 	return h.free() >= bytes
 }
