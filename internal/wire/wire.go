@@ -102,6 +102,7 @@ const (
 	kindFindTurn
 	kindFoundTurn
 	kindLend
+	kindSurplus
 )
 
 var makers = [...]func() Message{
@@ -124,7 +125,7 @@ var makers = [...]func() Message{
 	kindIdleTurns: maker[IdleTurns], kindCopyTurn: maker[CopyTurn], kindTurnSent: maker[TurnSent],
 	kindPrecedent: maker[Precedent], kindFindings: maker[Findings],
 	kindClaim: maker[Claim], kindClaimed: maker[Claimed], kindUnclaim: maker[Unclaim],
-	kindFindTurn: maker[FindTurn], kindFoundTurn: maker[FoundTurn], kindLend: maker[Lend],
+	kindFindTurn: maker[FindTurn], kindFoundTurn: maker[FoundTurn], kindLend: maker[Lend], kindSurplus: maker[Surplus],
 }
 
 func maker[T any, P interface {
