@@ -83,15 +83,3 @@ func (m *Lend) fields(c *codec.Codec) {
 	m.Ref.fields(c)
 	codec.List(c, &m.Keys, keyFields)
 }
-
-// Surplus tells a copy whether its stage has a quicker one, so that anything may have its memory.
-type Surplus struct {
-	Ref
-	Is bool
-}
-
-func (*Surplus) kind() uint8 { return kindSurplus }
-func (m *Surplus) fields(c *codec.Codec) {
-	m.Ref.fields(c)
-	c.Bool(&m.Is)
-}

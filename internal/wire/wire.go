@@ -102,7 +102,6 @@ const (
 	kindFindTurn
 	kindFoundTurn
 	kindLend
-	kindSurplus
 )
 
 var makers = [...]func() Message{
@@ -125,7 +124,7 @@ var makers = [...]func() Message{
 	kindIdleTurns: maker[IdleTurns], kindCopyTurn: maker[CopyTurn], kindTurnSent: maker[TurnSent],
 	kindPrecedent: maker[Precedent], kindFindings: maker[Findings],
 	kindClaim: maker[Claim], kindClaimed: maker[Claimed], kindUnclaim: maker[Unclaim],
-	kindFindTurn: maker[FindTurn], kindFoundTurn: maker[FoundTurn], kindLend: maker[Lend], kindSurplus: maker[Surplus],
+	kindFindTurn: maker[FindTurn], kindFoundTurn: maker[FoundTurn], kindLend: maker[Lend],
 }
 
 func maker[T any, P interface {

@@ -77,7 +77,6 @@ type Binding struct {
 	securedAt     clock.Time
 	exported      bool
 	kept          bool // see Kept
-	surplus       bool // see wire.Surplus
 	// announcedAt is the history's length when cursors began to name this spare, or 0.
 	announcedAt int
 

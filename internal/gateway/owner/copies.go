@@ -143,14 +143,6 @@ func (o *Owner) Lend(b *Binding, chunks int, now clock.Time) {
 	}
 }
 
-// SetSurplus sends a wire.Surplus, if that is news.
-func (o *Owner) SetSurplus(b *Binding, is bool, now clock.Time) {
-	if b.surplus != is {
-		b.surplus = is
-		o.send(b.peer, &wire.Surplus{Ref: wire.Ref{Binding: b.id}, Is: is}, now)
-	}
-}
-
 func without(copies []*Binding, b *Binding) []*Binding {
 	i := slices.Index(copies, b)
 	return slices.Concat(copies[:i], copies[i+1:])

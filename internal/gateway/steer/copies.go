@@ -137,16 +137,7 @@ func (s *Gateway) superseded(p *place, b *owner.Binding) bool {
 // which a request or its first copy may need.
 func (s *Gateway) wantsSecondAt(p *place, h *health.Holder) bool {
 	long := p.plan.long || s.tooLongToRebuild(p)
-	fits := !h.Report.Diskless || p.copyAt(h) != nil || s.fleet.HasLastRoom(h, p.g.Length())
-	return long && fits && s.site(p, h).Rank() == 0
-}
-
-// markSurplus lets a second copy that has no disk use only idle memory.
-func (s *Gateway) markSurplus(p *place) {
-	for i, b := range p.copies() {
-		settled := p.spare().Ready() && s.site(p, at(p.spare())).Rank() == 0
-		s.SetSurplus(b, i > 0 && settled && !b.Urgent() && at(b).Report.Diskless && s.wantsSecondAt(p, at(b)), p.now)
-	}
+	return long && !h.Report.Diskless && s.site(p, h).Rank() == 0
 }
 
 func (s *Gateway) tooLongToRebuild(p *place) bool {

@@ -63,7 +63,6 @@ func (s *Gateway) reconcileStage(p *place) {
 	if !p.unchanged() {
 		return // a copy has taken over, and the generation is due another look
 	}
-	s.markSurplus(p)
 	switch verdict := p.holder.Verdict; {
 	case s.overtaken(p):
 		s.giveWay(p)

@@ -296,8 +296,6 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.noteRelaunched(s, m)
 		h.leaveExpectedToPeer()
 		h.setCacheTarget(m.To, now)
-	case *wire.Surplus:
-		h.with(m.Binding, func(b *binding) { b.service.surplus = m.Is })
 	case *wire.Lend:
 		h.with(m.Binding, func(b *binding) { h.keepCopy(b, m.Keys, h.config.KeepTurns, now) })
 	case *wire.FindTurn:

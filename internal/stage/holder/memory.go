@@ -83,28 +83,7 @@ func (h *Holder) free() int64 {
 }
 
 // spare is the memory that is in use only while nothing else wants it.
-func (h *Holder) spare() int64 {
-	bytes := h.store.Spare() + h.spentBytes()
-	for _, b := range h.bindings {
-		if b.isSurplus() {
-			bytes += b.claimed + int64((b.loadTo-b.loadFrom)*h.copyBytes)
-		}
-	}
-	return bytes
-}
-
-func (b *binding) isSurplus() bool {
-	return b.service.surplus && b.role == wire.Copying && b.owner != nil
-}
-
-// dropSurplus gives up second copies until some bytes are free.
-func (h *Holder) dropSurplus(bytes int64, now clock.Time) {
-	for _, b := range slices.Clone(h.bindings) {
-		if h.free() < bytes && b.isSurplus() {
-			h.giveUp(b, wire.Full, now)
-		}
-	}
-}
+func (h *Holder) spare() int64 { return h.store.Spare() + h.spentBytes() }
 
 // committed is the memory that no new work can have: what running generations above batch work are expected
 // to grow to, and the results that are kept.
@@ -166,7 +145,7 @@ func (h *Holder) keepsInMemory(bytes int64) bool {
 func (h *Holder) loadedBytes() (bytes int64) {
 	diskless := !h.store.Holds(capacityOf(h.memory.wanted))
 	for i := 0; h.stats.Spares > 0 && i < len(h.bindings); i++ {
-		if b := h.bindings[i]; b.role == wire.Copying && (!b.cold || diskless) && b.owner != nil && !b.isSurplus() {
+		if b := h.bindings[i]; b.role == wire.Copying && (!b.cold || diskless) && b.owner != nil {
 			bytes += h.bytesOf(b, max(b.expected, b.room))
 		}
 	}
@@ -369,9 +348,6 @@ func (h *Holder) shrinkStore(bytes int64) bool {
 }
 
 func (h *Holder) makeRoomFor(b *binding, bytes int64, now clock.Time) bool {
-	if b.isSurplus() {
-		return h.shrinkStore(bytes)
-	}
 	if b.isBatch() {
 		h.freeIdle(bytes, now)
 	} else {
@@ -396,7 +372,6 @@ func (h *Holder) freeIdle(bytes int64, now clock.Time) bool {
 		return true
 	}
 	h.store.Flush(now)
-	h.dropSurplus(bytes, now)
 	h.shedRetired(bytes, wire.Batch, now)
 	return h.free() >= bytes
 }

@@ -36,10 +36,9 @@ type service struct {
 	// askedAt is when its memory was asked for, and saveUntil how long it keeps that for a save. Each may be 0.
 	askedAt, saveUntil clock.Time
 	// paused means that a wire.Pause has come, which lets no step begin at stopAt.
-	paused  bool
-	stopAt  int
-	saved   savedState
-	surplus bool // see wire.Surplus
+	paused bool
+	stopAt int
+	saved  savedState
 }
 
 // noteReturn takes what a Bind says of an earlier preemption.
