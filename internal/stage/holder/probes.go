@@ -22,6 +22,8 @@ const (
 	probeBurst = 8
 	// minCheckEvery spaces out the checks of a quick engine, for which the messages cost more than the calls.
 	minCheckEvery = 2 * time.Second
+	// maxIdle is the longest that an engine goes with no call. Only a call shows that it is no longer slow.
+	maxIdle = 20 * time.Second
 )
 
 type probes struct {
@@ -33,7 +35,8 @@ type probes struct {
 	quickest    time.Duration // the least time that the engine has shown a whole probe to need, or 0
 	paidAt      clock.Time    // when the probes so far will have had only their share
 	dueAt       clock.Time
-	asks        int // each goes to the next owner
+	calledAt    clock.Time // when a call of a request or a probe last ended
+	asks        int        // each goes to the next owner
 	specimens
 }
 
@@ -56,6 +59,7 @@ const (
 // askForCheck has an owner start a check, unless the holder has lately been in one.
 func (h *Holder) askForCheck(now clock.Time) {
 	p := &h.probes
+	h.forgiveIfIdle(now)
 	if now < h.checkDueAt() {
 		return
 	}
@@ -70,11 +74,22 @@ func (h *Holder) askForCheck(now clock.Time) {
 	}
 }
 
+// forgiveIfIdle gives an idle engine one check whatever it owes. Its price may be from a slow time, and no request wants it.
+func (h *Holder) forgiveIfIdle(now clock.Time) {
+	p := &h.probes
+	if now < p.calledAt+maxIdle {
+		return
+	}
+	if p.calledAt = now; len(h.job.bindings)+len(p.waiting) == 0 { // or else it is in a long call
+		p.paidAt, p.dueAt = min(p.paidAt, now+p.mostDebt()), now
+	}
+}
+
 func (h *Holder) checkDueAt() clock.Time {
 	if !h.wantsChecks() {
 		return clock.Never
 	}
-	return h.probes.dueAt
+	return min(h.probes.dueAt, h.probes.calledAt+maxIdle)
 }
 
 // wantsChecks reports whether the holder asks for checks: to be admitted, or to stay so.
@@ -98,8 +113,12 @@ func (h *Holder) putOffCheck(now clock.Time) {
 // mostCharge keeps a slow spell or a pause from stopping checks for a hundred times as long.
 func (p *probes) mostCharge() time.Duration { return 2 * p.quickest }
 
+// mostDebt is how far paidAt may lie ahead when a check is taken on.
+func (p *probes) mostDebt() time.Duration { return probeBurst * probeShare * p.took }
+
 // noteCall takes the time of a request's call. No probe needs more than one such call for each position.
 func (p *probes) noteCall(took time.Duration, now clock.Time) {
+	p.calledAt = now
 	p.notePace(warmup.MaxPositions*took, now)
 }
 
@@ -117,8 +136,8 @@ func (p *probes) notePace(took time.Duration, now clock.Time) {
 
 func (h *Holder) takeCheck(s *link.Session, m *wire.Check, now clock.Time) {
 	p, reply := &h.probes, wire.Checked{Check: wire.Check{Seed: m.Seed, Again: m.Again}}
-	overspent := p.paidAt-now > probeBurst*probeShare*p.took && !m.Again // a check that has begun is seen through
-	overspent = overspent && h.judgement.standing == wire.Admitted       // any other has no requests, and may have to break a tie
+	overspent := p.paidAt-now > p.mostDebt() && !m.Again           // a check that has begun is seen through
+	overspent = overspent && h.judgement.standing == wire.Admitted // any other has no requests, and may have to break a tie
 	suits := h.config.Sample != nil && h.replays() == m.Specimen.Exists()
 	if !suits || overspent || len(p.waiting) >= probeBurst {
 		h.coder.Send(s, &reply)
@@ -189,7 +208,7 @@ func (c probeCall) finish(h *Holder, err error, now clock.Time) {
 		h.engine.fail(err)
 		return // a reply would have the input given to its peers
 	}
-	p.spent, h.stats.Checking = p.spent+took, h.stats.Checking+took
+	p.spent, p.calledAt, h.stats.Checking = p.spent+took, now, h.stats.Checking+took
 	digest, done := c.probe.Answer()
 	if !done {
 		return

@@ -71,3 +71,19 @@ func TestASlowStartPutsNoCheckOff(t *testing.T) {
 	s.runFor(2500 * time.Millisecond)
 	s.expectOut(p.name)
 }
+
+// No request's call shows that the engines have become quick.
+func TestASlowStartPutsNoIdleMachinesCheckOff(t *testing.T) {
+	for _, slowFor := range []time.Duration{time.Second, time.Minute} {
+		s := newChecked(t, 3, oneCheckedStage, func(s *setup) { s.cost = 100 * time.Millisecond })
+		p, gateway := s.processes[0], s.gateway()
+		for until := s.now + slowFor; s.now < until; s.runFor(time.Second) { // as quick peers would ask
+			gateway.turn(func(now time.Duration) { gateway.owner.Advise(s.peerOf(p), &wire.Check{Seed: s.random.Uint64()}, now) })
+		}
+		s.cost = time.Millisecond
+		s.runFor(30 * time.Second)
+		s.spoil(p, 1)
+		s.runFor(2500 * time.Millisecond)
+		s.expectOut(p.name)
+	}
+}

@@ -221,6 +221,9 @@ var checksMutants = []policyMutant{
 		{"stage/holder/standing.go", "c.InSum != inSum", "false"},
 	}},
 	{"the share of checks", "TestAnEngineRationsTheChecksThatItIsAskedFor", []patch{
-		{"stage/holder/probes.go", "p.paidAt-now > probeBurst*probeShare*p.took", "false"},
+		{"stage/holder/probes.go", "p.paidAt-now > p.mostDebt()", "false"},
+	}},
+	{"checks of an idle engine", "TestASlowStartPutsNoIdleMachinesCheckOff", []patch{
+		{"stage/holder/probes.go", "min(p.paidAt, now+p.mostDebt())", "p.paidAt"},
 	}},
 }
