@@ -52,6 +52,8 @@ func TestPlaceholdersAndTitlesAreNoKeysAndNoFaults(t *testing.T) {
 		"Put-Your-Own-Secret-API-Key-Here", "Api_Keys_For_The_Customer_Support_Team_2027", "Do-Not-Edit-The-Keys-Below-This-Line",
 		"ProductionCustomerApiKeys=", "Production/Customers/Europe=====", "ReplaceThisWithYourOwnApiKeyHere", "production/customers/europe=====",
 		"PASTEYOURPRODUCTIONKEYHERE", "PRODUCTIONCUSTOMERAPIKEYS=", "K8s-E2E-B2B-EU1-US2-Q1-2027-V2-GPU8-A100",
+		"Tenant-3f2b8c1e-7a4d-4e9b-b6c5-0d1e2f3a4b5c", "3f2b8c1e-7a4d-4e9b-b6c5-0d1e2f3a4b5c-keys", "Tenant-3f2b8c1e-7a4d-4e9b-b6c5-0d1e2f3a4b5c:",
+		"Account-4821907765530412-Production",
 	} {
 		keys, err := keyText{text: line + "\nreal name=a"}.load()
 		if len(keys) != 1 || err != nil {
@@ -89,6 +91,16 @@ func TestASlipInAKeysSettingsDoesNotRevokeIt(t *testing.T) {
 	const key = "5f1c09e2d7b83a46"
 	for _, rest := range []string{" name = alice", " weight = 2 name=alice", " weight:2 name=alice", " priority name=alice", ", name=alice"} {
 		wantSame(t, keyText{text: key + rest}.parse().misspelt, []string{key})
+	}
+}
+
+func TestAKeyInAnotherFormatIsAFaultAndNoHeading(t *testing.T) {
+	for _, key := range []string{"5f1c09e2d7b83a46", "3f2b8c1e-7a4d-4e9b-b6c5-0d1e2f3a4b5c", "QZXKPLMWVBNYRTGHJCDFSAEU4I"} {
+		for _, format := range []string{`"%s"`, "%s,", "%s,alice", "alice:%s", "alice %s"} {
+			if list := (keyText{text: fmt.Sprintf(format, key)}).parse(); len(list.faults) != 1 {
+				t.Errorf("%s in %s: got %+v", key, format, list)
+			}
+		}
 	}
 }
 
@@ -162,10 +174,12 @@ func TestKeysFollowTheirFile(t *testing.T) {
 	})
 }
 
-func TestKnownAHeadingOf26CapitalsAndDigitsIsAKey(t *testing.T) {
-	var verdict error
-	if heading := "B2BCUSTOMERSPRODUCTIONKEYS"; hasKeyForm(heading) {
-		verdict = fmt.Errorf("%s is a key", heading)
+func TestKnownAHeadingInTheFormOfAKeyIsOne(t *testing.T) {
+	for _, heading := range []string{"B2BCUSTOMERSPRODUCTIONKEYS", "3f2b8c1e-7a4d-4e9b-b6c5-0d1e2f3a4b5c", "Account-4821907765530412"} {
+		var verdict error
+		if len(keyText{text: heading}.parse().keys) > 0 {
+			verdict = fmt.Errorf("%s is a key", heading)
+		}
+		known.Fails(t, "capitals-pass-for-key", verdict)
 	}
-	known.Fails(t, "capitals-pass-for-key", verdict)
 }

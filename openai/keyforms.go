@@ -2,6 +2,7 @@ package openai
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -10,15 +11,22 @@ import (
 // or taking a key out could turn its heading into one.
 
 var (
-	hexadecimalOrUUID = regexp.MustCompile(`[[:xdigit:]]{16,}|[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}`)
-	randText          = regexp.MustCompile(`^[A-Z2-7]{26}$`) // as from Go's function of that name
+	keyForm = regexp.MustCompile(`[[:xdigit:]]{16,}$|^[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}$`)
+	// randText is as from Go's function of that name.
+	randText = regexp.MustCompile(`^[A-Z2-7]{26}$`)
+	anyToken = regexp.MustCompile(tokenSyntax)
 )
 
 // hasKeyForm reports whether a word is a key even with no setting after it.
 func hasKeyForm(word string) bool {
-	form := strings.ReplaceAll(hexadecimalOrUUID.FindString(word), "-", "")
+	form := strings.ReplaceAll(keyForm.FindString(strings.TrimRight(word, "=")), "-", "")
 	if randText.MatchString(word) && strings.ContainsAny(word, "234567") {
 		form = word
 	}
 	return form != "" && strings.Trim(form, form[:1]) != "" // one character over and over is a placeholder
+}
+
+// holdsKey also finds one between quotes or commas, so that its line is a fault and no heading.
+func holdsKey(word string) bool {
+	return slices.ContainsFunc(anyToken.FindAllString(word, -1), hasKeyForm)
 }

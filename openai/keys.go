@@ -18,12 +18,14 @@ const (
 	maxKeyFileBytes      = 1 << 20
 	maxKeyName           = 64
 	minWeight, maxWeight = 0.001, 1e6
+
+	tokenSyntax = `[A-Za-z0-9._~+/-]+=*`
 )
 
 var (
 	// bearerToken is RFC 6750's syntax. It leaves out quotes, commas and NAME=value, so that a file in
 	// another format is refused and not taken for keys that nobody has.
-	bearerToken = regexp.MustCompile(`^[A-Za-z0-9._~+/-]+=*$`)
+	bearerToken = regexp.MustCompile(`^` + tokenSyntax + `$`)
 	keyName     = regexp.MustCompile(`^[\pL\pM\pN._@/-]+$`) // a count here would take megabytes, in every process
 	setting     = regexp.MustCompile(`^(?i:name|weight|tier)=|^\pL+=[^=]`)
 	lineEnd     = regexp.MustCompile(`\r\n?|\n`)
@@ -43,7 +45,8 @@ type Key struct {
 }
 
 // LoadKeys reads a file whose lines are "KEY [name=NAME] [weight=NUMBER] [tier=TIER]". It skips blank lines,
-// comments, which begin with #, and headings: lines with no setting, no UUID and no 16 hexadecimal digits in a row.
+// comments, which begin with #, and headings. A line with no setting is a heading unless it is a UUID, ends in 16
+// hexadecimal digits, or is 26 characters of base32 with a digit among them.
 // A file with no key is an error, and errors never quote the file.
 func LoadKeys(path string) ([]Key, error) {
 	return readKeyFile(path).load()
@@ -80,7 +83,7 @@ func (f keyText) parse() (list keyList) {
 		if len(words) == 0 {
 			continue
 		}
-		if !slices.ContainsFunc(words, setting.MatchString) && !slices.ContainsFunc(words, hasKeyForm) {
+		if !slices.ContainsFunc(words, setting.MatchString) && !slices.ContainsFunc(words, holdsKey) {
 			list.headings = append(list.headings, i+1)
 			continue
 		}

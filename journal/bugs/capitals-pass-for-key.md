@@ -1,15 +1,17 @@
-# A heading of 26 capitals was a working key (partly open)
+# A heading in the form of a key was a working key (partly open)
 
-**Found by** a model tester, who was checking [the stated forms](placeholder-becomes-key.md).
+**Found by** model testers, who were checking [the stated forms](placeholder-becomes-key.md).
 
-**How it showed.** `PASTEYOURPRODUCTIONKEYHERE` opened the gateway. So did `PRODUCTIONCUSTOMERAPIKEYS=` and `K8s-E2E-B2B-EU1-US2-Q1-2027-V2-GPU8-A100`.
+**How it showed.** `PASTEYOURPRODUCTIONKEYHERE` opened the gateway. So did `PRODUCTIONCUSTOMERAPIKEYS=` and `K8s-E2E-B2B-EU1-US2-Q1-2027-V2-GPU8-A100`. After a first fix, `Tenant-` with a UUID still did.
 
-**Cause.** Any words are also base32 or base64. The rules that told them apart were still guesses.
+**Cause.** Any words are also base32 or base64. The rules that told them apart were still guesses. And a UUID or hexadecimal digits counted anywhere in a word.
 
-**Fix.** Those rules are gone. A bare key has hexadecimal or a UUID, which the manual has always advised, or is 26 characters of base32 with a digit.
+**Fix.** Those rules are gone. A bare key is a UUID, ends in 16 hexadecimal digits, or is 26 characters of base32 with a digit. The manual has always advised the first two.
 
-**Test.** `TestPlaceholdersAndTitlesAreNoKeysAndNoFaults` failed for those three lines.
+**Tests.** `TestPlaceholdersAndTitlesAreNoKeysAndNoFaults` failed for those lines. `TestAKeyInAnotherFormatIsAFaultAndNoHeading` keeps the error for a key in quotes or a table.
 
-**Cost.** Bare keys in base64 now need `name=`, and so does one in 220 from Go's `rand.Text`. The log names their lines. Text that is typed in a key's form is still a key, such as `0123456789abcdef` or `B2BCUSTOMERSPRODUCTIONKEYS`.
+**Cost.** Bare keys in base64 now need `name=`. So do a UUID with a prefix, and one in 220 from Go's `rand.Text`. The log names their lines.
 
-**The other option** is fd32f771, which takes only hexadecimal and UUIDs. It is plainer, and ends the last example. But it stops every program that writes a key from `rand.Text`, as all earlier versions of the referee do.
+**Still open.** A heading that has exactly a key's form is a key: `B2BCUSTOMERSPRODUCTIONKEYS`, a tenant's bare UUID, or `Account-4821907765530412`. Each could also have come from a generator, so only a guess could tell it from a key that must keep working. Demanding `name=` on every line would end this, and stop every file that was made as the manual said.
+
+**The other options.** fd32f771 takes only hexadecimal and UUIDs, which ends the first of those. But it stops every program that writes a key from `rand.Text`, as all earlier versions of the referee do. Allowing no prefix before hexadecimal digits would end the last. That was not built, since `sk-` or a team's name before them is a common way to write a key.
