@@ -96,6 +96,12 @@ const (
 	kindTurnSent
 	kindPrecedent
 	kindFindings
+	kindClaim
+	kindClaimed
+	kindUnclaim
+	kindFindTurn
+	kindFoundTurn
+	kindLend
 )
 
 var makers = [...]func() Message{
@@ -117,6 +123,8 @@ var makers = [...]func() Message{
 	kindPassed:    maker[Passed],
 	kindIdleTurns: maker[IdleTurns], kindCopyTurn: maker[CopyTurn], kindTurnSent: maker[TurnSent],
 	kindPrecedent: maker[Precedent], kindFindings: maker[Findings],
+	kindClaim: maker[Claim], kindClaimed: maker[Claimed], kindUnclaim: maker[Unclaim],
+	kindFindTurn: maker[FindTurn], kindFoundTurn: maker[FoundTurn], kindLend: maker[Lend],
 }
 
 func maker[T any, P interface {

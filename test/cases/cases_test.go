@@ -55,24 +55,32 @@ func TestBatchLogStallsPriority(t *testing.T) {
 	}
 }
 
-func TestKnownBatchLogprobsLockOutPriority(t *testing.T) {
-	known.Fails(t, "batch-logprobs-lock-out-priority", play(t, "batch-logprobs-lock-out-priority"))
+func TestBatchLogprobsLockOutPriority(t *testing.T) {
+	if err := play(t, "batch-logprobs-lock-out-priority"); err != nil {
+		t.Fatal(err)
+	}
 }
 
-func TestKnownBurstOverbooksPrompts(t *testing.T) {
-	known.Fails(t, "burst-overbooks-prompts", play(t, "burst-overbooks-prompts"))
+func TestBurstOverbooksPrompts(t *testing.T) {
+	if err := play(t, "burst-overbooks-prompts"); err != nil {
+		t.Fatal(err)
+	}
 }
 
-func TestKnownBurstOverfillsSharedCores(t *testing.T) {
-	known.Fails(t, "burst-overfills-shared-cores", play(t, "burst-overfills-shared-cores"))
+func TestBurstOverfillsSharedCores(t *testing.T) {
+	if err := play(t, "burst-overfills-shared-cores"); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestKnownPausedGatewayWaitsLongAtPeak(t *testing.T) {
 	known.Fails(t, "paused-gateway-waits-long-at-peak", play(t, "paused-gateway-waits-long-at-peak"))
 }
 
-func TestKnownKillAfterCachedPrefixWaits(t *testing.T) {
-	known.Fails(t, "kill-after-cached-prefix-waits", play(t, "kill-after-cached-prefix-waits"))
+func TestKillAfterCachedPrefixWaits(t *testing.T) {
+	if err := play(t, "kill-after-cached-prefix-waits"); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestPreemptedStreamsThrash(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/verify/known"
@@ -121,5 +122,23 @@ func TestAResumeGoesWhereItDisplacesNoStandby(t *testing.T) {
 		if err := s.exposed(c); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
+	}
+}
+
+// Copies keep coming while the standbys go to the disk.
+func TestALoweredMemoryLimitDropsNoStandby(t *testing.T) {
+	t.Parallel()
+	s := costly(t, oneStage, standbys, func(s *setup) { s.stateBytes, s.stepDelay, s.cost = 256, 20*time.Millisecond, 200*time.Microsecond })
+	for range 20 {
+		s.awaitTokens(s.request(3000, 900), 1)
+	}
+	s.eachDisk(func(d *disk) { d.slowness = 5 * time.Millisecond })
+	standbys := map[*client]*owner.Binding{}
+	for _, c := range s.clients {
+		standbys[c] = c.stream.generation.Spare(0)
+	}
+	s.crowdOutStandbys()
+	for c, standby := range standbys {
+		s.expect(standby != nil && c.stream.generation.Spare(0) == standby, "client %d has lost its standby", c.number)
 	}
 }
