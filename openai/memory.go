@@ -23,7 +23,7 @@ const (
 )
 
 // logprobsBudget likewise bounds the log-probabilities that running requests may come to keep, given the gateway's memory.
-// With as much again for resumes, and the collector's room, they can take half of it.
+// With as much again for resumes, and the collector's room, they can take a third of it.
 func logprobsBudget(memory uint64) int64 { return max(int64(memory/8), 512<<20) }
 
 var (

@@ -36,8 +36,10 @@ stage:
 gateway:
   replicas: 3
   # The disk is for --history-size, and the live page's past.
+  # The limit sets its room for log-probabilities, which would otherwise go by the node's memory. Keep it at twice the request.
   resources:
     requests: {cpu: "1", memory: 2Gi, ephemeral-storage: 5Gi}
+    limits: {memory: 4Gi}
 
 # The service RELEASE-proxy serves every model, and resumes the requests of a gateway that dies.
 proxy:

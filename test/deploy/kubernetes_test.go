@@ -144,6 +144,14 @@ func TestPodsMayStartSlowlyAskForTheirDiskAndStaySpreadInARollout(t *testing.T) 
 	}
 }
 
+// A gateway lets requests with log-probabilities hold a quarter of its limit, or with none of its node.
+func TestAGatewayRequestsTheMemoryThatItGivesOut(t *testing.T) {
+	resources := readManifests(t).pods["baton-fake-gateway"].Spec.Containers[0].Resources
+	if limit := resources.Limits.Memory(); limit.IsZero() || limit.Value() > 2*resources.Requests.Memory().Value() {
+		t.Errorf("it requests %v, and its limit is %v", resources.Requests.Memory(), limit)
+	}
+}
+
 func TestOnlyAnInstallConfirmsAFirstStart(t *testing.T) {
 	var hooks []string
 	for _, object := range readManifests(t).objects {

@@ -2,6 +2,7 @@
 package tuning
 
 import (
+	"cmp"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -15,6 +16,8 @@ type Settings struct {
 	GCPercent int
 	// MinGarbage raises GCPercent for a small heap, so that it may grow by this many bytes between collections.
 	MinGarbage int64
+	// MaxPercent, if set, bounds what MinGarbage raises it to.
+	MaxPercent int
 	// TimerSlack is how late Go's timers may be. While any thread works, Go's monitor thread looks at
 	// it every 20 µs plus the slack, which in a process that wakes often and briefly is much of its CPU.
 	TimerSlack time.Duration
@@ -45,9 +48,12 @@ func (s Settings) Apply() {
 	}
 }
 
-func (s Settings) applyGCPercent() {
+func (s Settings) applyGCPercent() { debug.SetGCPercent(s.percentFor(liveHeap())) }
+
+func (s Settings) percentFor(live int64) int {
 	const leastHeap = 4 << 20 // the runtime scales its first target from this
-	debug.SetGCPercent(max(s.GCPercent, int(100*s.MinGarbage/max(liveHeap(), leastHeap))))
+	raised := int(100 * s.MinGarbage / max(live, leastHeap))
+	return max(s.GCPercent, min(raised, cmp.Or(s.MaxPercent, raised)))
 }
 
 func liveHeap() int64 {
