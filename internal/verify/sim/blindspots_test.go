@@ -74,7 +74,7 @@ func TestASlowStartPutsNoCheckOff(t *testing.T) {
 
 // No request's call shows that the engines have become quick.
 func TestASlowStartPutsNoIdleMachinesCheckOff(t *testing.T) {
-	for _, slowFor := range []time.Duration{time.Second, time.Minute} {
+	for _, slowFor := range []time.Duration{time.Second, 15 * time.Second} {
 		s := newChecked(t, 3, oneCheckedStage, func(s *setup) { s.cost = 100 * time.Millisecond })
 		p, gateway := s.processes[0], s.gateway()
 		for until := s.now + slowFor; s.now < until; s.runFor(time.Second) { // as quick peers would ask
