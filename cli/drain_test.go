@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bytes"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,5 +38,35 @@ func TestAListedPeerThatDoesNotAnswerIsNoReplica(t *testing.T) {
 	}
 	if checkCordon(report, census, place, control.Controls{}) == nil {
 		t.Error("a dead peer lets the last replica be cordoned")
+	}
+}
+
+// onLine is a command's output. It acts when a line with some text is written.
+type onLine struct {
+	text string
+	act  func()
+}
+
+func (o onLine) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte(o.text)) {
+		o.act()
+	}
+	return len(line), nil
+}
+
+func TestAHostsDrainEndsNothingIfThePeerDiesDuringItsWait(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	last, peer := f.startStage(f.on("a")), f.startStage(f.on("b"))
+	gateway := f.startGateway(f.on("c"))
+	eventually(t, "the stages serve", func() bool { return gateway.Ready() == nil && last.Ready() == nil && peer.Ready() == nil })
+
+	var complaint strings.Builder
+	code := run(t.Context(), []string{"drain", "--host", "a", "--directory", f.address}, onLine{"has no work", peer.Close}, &complaint)
+	if code != 1 || !strings.Contains(complaint.String(), "nothing there was ended: host a has the last replica") {
+		t.Errorf("the command exits %d, and says %q", code, &complaint)
+	}
+	if _, err := f.client().Lookup(t.Context(), last.Name()); err != nil {
+		t.Errorf("the last replica has gone: %v", err)
 	}
 }

@@ -8,6 +8,6 @@
 
 **Fix.** A peer that does not answer does not count, for `cordon` either. `drain --host` checks again after the cordon's wait, before it ends anything. The first version checked before it knew that any process answered, so a wrong `--tls` was reported as a last replica.
 
-**Test.** `TestAListedPeerThatDoesNotAnswerIsNoReplica`. The second check has no test of its own.
+**Tests.** `TestAListedPeerThatDoesNotAnswerIsNoReplica`, and `TestAHostsDrainEndsNothingIfThePeerDiesDuringItsWait`. Without the second check, that one's command exits 0 and ends the last replica.
 
 **Cost.** Two more rounds of questions, each up to 2 s longer for a silent process.
