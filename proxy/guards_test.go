@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"runtime"
 	"strings"
 	"sync"
@@ -18,6 +19,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 func TestAStrangersLargeBodyIsNotRead(t *testing.T) {
@@ -193,17 +196,21 @@ func TestAPlainStreamThatWaitsSendsComments(t *testing.T) {
 	}
 }
 
-func TestAnotherClientsSlowUploadDoesNotPassForWorkOnALostRequest(t *testing.T) {
+// losingBesideUploads returns a proxy whose first request is lost on its way to a gateway that has some slow uploads.
+func losingBesideUploads(t *testing.T, uploads int) (proxy string) {
+	t.Helper()
 	d := newDirect(t, 0)
-	upload, err := net.Dial("tcp", d.Addr().String())
-	must(t, err)
-	defer upload.Close()
-	go func() {
-		_, err := fmt.Fprint(upload, "POST /v1/completions HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9999\r\n\r\n")
-		for ; err == nil; time.Sleep(100 * time.Millisecond) {
-			_, err = fmt.Fprint(upload, " ")
-		}
-	}()
+	for range uploads {
+		upload, err := net.Dial("tcp", d.Addr().String())
+		must(t, err)
+		t.Cleanup(func() { _ = upload.Close() })
+		go func() {
+			_, err := fmt.Fprint(upload, "POST /v1/completions HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9999\r\n\r\n")
+			for ; err == nil; time.Sleep(100 * time.Millisecond) {
+				_, err = fmt.Fprint(upload, " ")
+			}
+		}()
+	}
 	wire := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.Addr().String()})
 	var lost atomic.Bool
 	losesFirst := func(w http.ResponseWriter, r *http.Request) {
@@ -214,8 +221,24 @@ func TestAnotherClientsSlowUploadDoesNotPassForWorkOnALostRequest(t *testing.T) 
 		}
 		wire.ServeHTTP(w, r)
 	}
-	proxy, began := proxyTo(t, serve(t, losesFirst), serve(t, losesFirst)), time.Now()
+	return proxyTo(t, serve(t, losesFirst), serve(t, losesFirst))
+}
+
+func TestAnotherClientsSlowUploadDoesNotPassForWorkOnALostRequest(t *testing.T) {
+	proxy, began := losingBesideUploads(t, 1), time.Now()
 	if got := post(t, proxy, ask(prompt)); got.status != http.StatusOK || time.Since(began) > bodyTimeout/2 {
 		t.Errorf("after %v, got %s", time.Since(began), got)
 	}
+}
+
+// With over 64 requests waiting, the pulse lists none, and any of them might be this one. It should move after 5 s.
+func TestKnownACrowdOfSlowUploadsPassesForWorkOnALostRequest(t *testing.T) {
+	client := http.Client{Timeout: 8 * time.Second}
+	reply, err := client.Post(losingBesideUploads(t, 65)+"/v1/completions", "application/json", strings.NewReader(ask(prompt)))
+	if err == nil {
+		must(t, reply.Body.Close())
+	} else if !os.IsTimeout(err) {
+		t.Fatal(err)
+	}
+	known.Fails(t, "upload-crowd-holds-lost-request", err)
 }

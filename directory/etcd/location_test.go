@@ -1,16 +1,19 @@
 package etcd_test
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/internal/conformance"
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/transport/tcp"
 )
 
@@ -89,4 +92,26 @@ func TestAFleetWhoseDirectoryLivedOnDoesNotFollowInALaterOutage(t *testing.T) {
 	case <-time.After(30 * time.Second):
 		t.Error("the gateway that was moved goes on asking its old fleet to follow")
 	}
+}
+
+// Its new members wait for a fleet and the old ones are away, just as when an operator starts the directory again.
+func TestKnownAGatewayThatMovesToAnotherClusterTakesItsOldFleetAlong(t *testing.T) {
+	t.Parallel()
+	old, other := newBed(t, 1), newBed(t, 1)
+	old.juror(etcd.Config{}, "a", "")
+	old.awaitJuries(1)
+	from := old.open(etcd.Config{})
+	record, err := from.Lookup(t.Context(), "a")
+	old.must(err)
+	other.restart(func() { other.wipe(other.members...) })
+	old.members.Kill()
+	mover := other.juror(etcd.Config{}, "b", "")
+	go mover.BringAlong(from.Location(), []directory.Record{record})
+	var verdict error
+	for names, began := other.open(etcd.Config{}), time.Now(); verdict == nil && time.Since(began) < conformance.Patience; time.Sleep(20 * time.Millisecond) {
+		if _, err := names.Lookup(t.Context(), "a"); err == nil {
+			verdict = errors.New("a node of the old cluster has joined the other")
+		}
+	}
+	known.Fails(t, "moved-gateway-takes-other-fleet", verdict)
 }

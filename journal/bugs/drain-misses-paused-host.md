@@ -20,4 +20,6 @@ Gateways remember for an hour whose lease ran out, and tell the command. They kn
 
 **Cost.** A command that starts just as a machine vanishes exits 1 after 15 s. For an hour after a gateway's machine has vanished, a cordon of its zone needs `--force` to exit 0. Each round waits 2 s for a lapsed process that cannot be reached.
 
-**Not built.** The `Draining` flag cannot tell a departure from a lapse, since a cordoned gateway has it too. A note in the directory for each name would outlive the gateways' restarts, but the name's next holder would overwrite it. So a pause is still missed if every gateway that saw it has restarted since.
+**Not built.** The `Draining` flag cannot tell a departure from a lapse, since a cordoned gateway has it too. A note in the directory for each name would outlive the gateways' restarts, but the name's next holder would overwrite it.
+
+**Still open,** as `cordon-forgets-paused-host`. A pause is missed after an hour, or if every gateway that saw it has restarted since: `TestKnownACordonMissesAPausedHostOnceTheOtherGatewaysHaveRestarted`. That test first failed with no restart, since it paused a process that had only just started. A lease with no jury leaves no mark, so such a pause is missed too.

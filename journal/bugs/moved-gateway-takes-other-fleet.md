@@ -10,4 +10,6 @@
 
 **Test.** `TestAFleetWhoseDirectoryLivedOnDoesNotFollowInALaterOutage`.
 
-**Cost.** None. Deleting the old view was rejected, since gateways of the old cluster may share the folder. So a restart of the moved gateway during such an outage still takes the fleet along.
+**Cost.** None. Deleting the old view was rejected, since gateways of the old cluster may share the folder.
+
+**Still open,** as `moved-gateway-takes-other-fleet`. A start of the moved gateway during such an outage still takes the fleet along: `TestKnownAGatewayThatMovesToAnotherClusterTakesItsOldFleetAlong`.

@@ -10,6 +10,8 @@
 
 **Test.** `TestAnotherClientsSlowUploadDoesNotPassForWorkOnALostRequest`.
 
-**Cost.** Up to 700 bytes in a line of the pulse, while some request has waited a second. With over 64 waiting, the pulse lists none, and age decides as before. So a request that is lost in such a crowd still waits for it to clear.
+**Cost.** Up to 700 bytes in a line of the pulse, while some request has waited a second. With over 64 waiting, the pulse lists none, and age decides as before.
+
+**Still open,** as `upload-crowd-holds-lost-request`. A request that is lost in such a crowd waits for it to clear: `TestKnownACrowdOfSlowUploadsPassesForWorkOnALostRequest`.
 
 **What was rejected.** An interim 1xx answer would be exact, but not every load balancer passes one on.

@@ -13,3 +13,5 @@
 **Cost.** A request that ends engines in silence now ends the last of three too, if no other is back within 24 s. With restarts of 35 s, no other stream failed in 22 simulated runs. With restarts of a minute, all 12 did: `TestKnownABadTokenEndsTheLastReplicaIfNoneRestarts`. Engines started with `--engine` report their crashes, and are as safe as before.
 
 **Options.** 95bd87c2 has the other choice. [No rule serves both](../kills-and-bad-requests.md), and surviving kills is the promise that comes first.
+
+**Still open,** as `two-kills-hold-request`. The request finishes, but waits 24 s beside a healthy replica: `TestKnownTwoKillsHoldAStreamBesideABusyReplica`.

@@ -10,6 +10,6 @@
 
 **Cost.** Streams stop up to 0.6 s before a lease ends, also if a late renewal then saves it.
 
-**What is left.** A token or a prompt that takes longer than that to pass all stages can still be under way.
+**What is left.** A token or a prompt that takes longer than that to pass all stages can still be under way. That is part of `cut-off-zone-redoes-step`: `TestKnownAZoneThatIsCutOffRedoesASlowStepOfItsOwnGateway`.
 
 **What lost, by argument.** A longer margin at the stages cannot help, since the first does not know the second's lease. A stage that keeps its results when it loses its name would deliver those of an older epoch.

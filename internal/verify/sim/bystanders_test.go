@@ -39,13 +39,7 @@ func TestAStreamOutlivesTwoKillsBesideABusyReplica(t *testing.T) {
 	s := newScript(t, slowCalls, oneStage, func(s *setup) { s.gateways = 1 })
 	others := slices.Clone(s.crowd(6, 900))
 	c := s.streaming(20)
-	s.crash(s.at(c, 0), betweenTurns, false, false)
-	since := len(s.record)
-	s.await("its next step", func() bool {
-		return slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == record.Stepped && e.Binding == c.binding(s, 0) })
-	})
-	s.runFor(5 * time.Millisecond)
-	s.crash(s.at(c, 0), betweenTurns, false, false)
+	s.killHolderAndHeir(c)
 	s.runFor(10 * time.Second)
 	s.expect(s.now-c.tokenAt > 10*time.Second, "it was no suspect")
 	s.await("its ending", func() bool { return c.done })
@@ -53,6 +47,18 @@ func TestAStreamOutlivesTwoKillsBesideABusyReplica(t *testing.T) {
 	s.verdict()
 	s.expect(countFailed(others) == 0, "%d others failed", countFailed(others))
 	s.expect(c.err == nil, "it ended with: %v", c.err)
+}
+
+// killHolderAndHeir kills a stream's first stage, and then the heir in its call for that stream.
+func (s *script) killHolderAndHeir(c *client) {
+	s.t.Helper()
+	s.crash(s.at(c, 0), betweenTurns, false, false)
+	since := len(s.record)
+	s.await("its next step", func() bool {
+		return slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == record.Stepped && e.Binding == c.binding(s, 0) })
+	})
+	s.runFor(5 * time.Millisecond)
+	s.crash(s.at(c, 0), betweenTurns, false, false)
 }
 
 // binding is the one that last became current at a stage of the client's generation.

@@ -98,3 +98,14 @@ func TestKnownAHungCallAndASlowOneFailAStream(t *testing.T) {
 	s.awaitClients()
 	known.Fails(t, "hung-call-holds-bystanders", c.err)
 }
+
+// After the second kill it looks like a bad request, and so is kept off the last replica.
+func TestKnownTwoKillsHoldAStreamBesideABusyReplica(t *testing.T) {
+	s := newScript(t, slowCalls, oneStage, func(s *setup) { s.gateways = 1 })
+	s.crowd(6, 900)
+	c := s.streaming(20)
+	s.killHolderAndHeir(c)
+	s.await("its ending", func() bool { return c.done })
+	s.expect(c.err == nil, "it ended with: %v", c.err)
+	known.Fails(t, "two-kills-hold-request", atMost("the wait", c.longestWait, recoveryTime))
+}

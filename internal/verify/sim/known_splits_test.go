@@ -50,3 +50,13 @@ func TestKnownAStageInACutOffZoneLosesItsStepInFlight(t *testing.T) {
 	expectNil(t, atMost("steps that ran again after a brief cut", stepsAgain(50*time.Millisecond), 0))
 	known.Fails(t, "cut-off-zone-redoes-step", atMost("steps that ran again", stepsAgain(time.Second), 0))
 }
+
+// The token takes longer to pass all stages than the gateway stops before the leases end.
+func TestKnownAZoneThatIsCutOffRedoesASlowStepOfItsOwnGateway(t *testing.T) {
+	t.Parallel()
+	again := 0
+	for seed := range uint64(4) {
+		again += stepsAgainInCutZone(t, seed, 4, 400*time.Millisecond)
+	}
+	known.Fails(t, "cut-off-zone-redoes-step", atMost("steps that ran again", again, 0))
+}

@@ -75,18 +75,26 @@ func TestAZoneThatIsCutOffWithItsGatewayEndsItsStepsInTime(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
 		for _, machines := range []int{2, 4} { // of six
-			s := withJuries(t, seed, 3, replicas(6), ownMachines, func(s *setup) { s.stepDelay = 37 * time.Millisecond })
-			s.runFor(s.upTo(time.Second))
-			c := s.newClient(0, 20, 60)
-			c.request.Resumable = false
-			s.awaitTokens(c, 3)
-			own := s.at(c, 0).info.Replica
-			zone := s.stagesWhere(func(p *process) bool { return (p.info.Replica-own+6)%6 < machines })
-			s.after(2500*time.Millisecond, s.partFrom(append(zone, c.stream.gateway)...))
-			s.awaitRightAnswer(c)
-			s.expect(s.unusedStepsAgain() == 0, "measured: seed %d, %d machines: %d steps ran again", seed, machines, s.unusedStepsAgain())
+			if again := stepsAgainInCutZone(t, seed, machines, 37*time.Millisecond); again != 0 {
+				t.Fatalf("measured: seed %d, %d machines: %d steps ran again", seed, machines, again)
+			}
 		}
 	}
+}
+
+// stepsAgainInCutZone cuts a gateway off with some machines, for longer than a lease.
+func stepsAgainInCutZone(t *testing.T, seed uint64, machines int, stepDelay time.Duration) int {
+	t.Helper()
+	s := withJuries(t, seed, 3, replicas(6), ownMachines, func(s *setup) { s.stepDelay = stepDelay })
+	s.runFor(s.upTo(time.Second))
+	c := s.newClient(0, 20, 60)
+	c.request.Resumable = false
+	s.awaitTokens(c, 3)
+	own := s.at(c, 0).info.Replica
+	zone := s.stagesWhere(func(p *process) bool { return (p.info.Replica-own+6)%6 < machines })
+	s.after(2500*time.Millisecond, s.partFrom(append(zone, c.stream.gateway)...))
+	s.awaitRightAnswer(c)
+	return s.unusedStepsAgain()
 }
 
 func TestAnIdleGatewayWithNoDirectoryRefusesWorkForAStageThatIsGone(t *testing.T) {
