@@ -10,4 +10,4 @@
 
 **Test.** `TestALiveShareTakesOnlyItsOwnFromAConfiguredOne`, which failed without the fix.
 
-**Cost.** `baton share` knows of no proxy's flags, so its range can still lie in theirs. The conversations in it then move, as they did in the last release.
+**Cost.** `baton share` knows of no proxy's flags, so its range can still lie in theirs. The conversations in it then move, as they did in the last release. That is part of `raised-share-takes-remainder`: `TestKnownALiveShareTakesConversationsFromAConfiguredOne`.

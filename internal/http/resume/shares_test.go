@@ -100,6 +100,19 @@ func TestKnownAGrowingVersionLosesSomeOfTheRemainder(t *testing.T) {
 	known.Fails(t, "raised-share-takes-remainder", verdict)
 }
 
+// The command knows of no proxy's flags, so it may deal out a range that one of those has.
+func TestKnownALiveShareTakesConversationsFromAConfiguredOne(t *testing.T) {
+	versions, ranges := map[string]bool{"a": true, "b": true, "c": true}, portion.Deal(map[string]float64{"c": 5}, nil)
+	var verdict error
+	for i := range uint64(2000) {
+		before := wantedVersions(versions, map[string]float64{"b": 0.2}, nil, mix(i))
+		if before("b") && !wantedVersions(versions, map[string]float64{"b": 0.2, "c": 0.05}, ranges, mix(i))("b") {
+			verdict = fmt.Errorf("a version whose share stayed has lost conversation %d", i)
+		}
+	}
+	known.Fails(t, "raised-share-takes-remainder", verdict)
+}
+
 func TestSharesUnderTheWholeMoveOnlyWhatAChangeNeeds(t *testing.T) {
 	versions := map[string]bool{"a": true, "b": true, "c": true}
 	first := portion.Deal(map[string]float64{"a": 30, "b": 20, "c": 10}, nil)
