@@ -53,7 +53,9 @@ func (m *CheckDue) fields(c *codec.Codec) { m.Specimen.fields(c) }
 type Check struct {
 	Seed uint64
 	// Again is for a second time. The holder then also repeats its first answer, and computes its [Docket]'s reference.
-	Again    bool
+	Again bool
+	// Disputed says that holders have differed on this input.
+	Disputed bool
 	Specimen Specimen
 }
 
@@ -61,6 +63,7 @@ func (*Check) kind() uint8 { return kindCheck }
 func (m *Check) fields(c *codec.Codec) {
 	c.Uint64(&m.Seed)
 	c.Bool(&m.Again)
+	c.Bool(&m.Disputed)
 	m.Specimen.fields(c)
 }
 

@@ -16,7 +16,7 @@ Fixed in part. **Found by** a script in the simulator, and listed as a known iss
 
 The first fix had loosened two tests: `TestDeadVotersShieldNoWrongMachine` from 5 s to 65 s, and `TestASilentOrSlowPeerDelaysNoVote` to five machines. Both are as they were, since the reference decides them. Tests of the waiting now use a flaw that spares every earlier input.
 
-**Cost.** A repeat has one more probe. A stage that starts with three machines or more has its first exam at once. If a fault spares the reference, one wrong machine stops its stage while so many are away or slow that they could back it. That is `undecided-vote-stops-stage`. A dispute in a large fleet asks over half of the stage.
+**Cost.** A repeat has one more probe. In a dispute it is outside the ration: when it was charged, quick disputes left peers no time for the next exam, and a wrong machine escaped it. A stage that starts with three machines or more has its first exam at once. If a fault spares the reference, one wrong machine stops its stage while so many are away or slow that they could back it. That is `undecided-vote-stops-stage`. A dispute in a large fleet asks over half of the stage.
 
 **Options.**
 

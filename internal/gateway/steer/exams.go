@@ -31,6 +31,7 @@ type exam struct {
 	began     clock.Time
 	sitters   []*sitter
 	hasPanel  bool
+	disputed  bool
 }
 
 // sitter is one holder's part in an exam.
@@ -117,7 +118,7 @@ func (s *Gateway) seat(e *exam, candidates []*listing, enough int, now clock.Tim
 }
 
 func (e *exam) check(again bool) *wire.Check {
-	return &wire.Check{Seed: e.seed, Again: again, Specimen: e.specimen}
+	return &wire.Check{Seed: e.seed, Again: again, Disputed: e.disputed, Specimen: e.specimen}
 }
 
 func (s *Gateway) maySit(l *listing) bool { return l.admitted() && s.mayAnswer(l) }
@@ -198,11 +199,11 @@ func (s *Gateway) advance(e *exam, now clock.Time) {
 	answered := slices.DeleteFunc(slices.Clone(e.sitters), func(t *sitter) bool { return t.answer == 0 })
 	dissents := func(t *sitter) bool { return t.answer != cmp.Or(e.earlier.Answer, answered[0].answer) }
 	s.applyReference(e, now)
-	disputed := s.adjourned(e) || slices.ContainsFunc(answered, dissents) || slices.ContainsFunc(answered, s.defiesReference)
+	e.disputed = s.adjourned(e) || slices.ContainsFunc(answered, dissents) || slices.ContainsFunc(answered, s.defiesReference)
 	// A machine that no other bears out is compared with itself and the reference. So is a minority of those that made that.
 	few := countMachines(sitting(answered)) <= max(1, s.checks.courts[e.stage].findings.Reference.Right.Machines/2)
 	closed := !waits() || e.late(now)
-	if disputed || few && closed {
+	if e.disputed || few && closed {
 		for _, t := range answered {
 			if !s.stillSits(t) {
 				continue
@@ -211,12 +212,12 @@ func (s *Gateway) advance(e *exam, now clock.Time) {
 				t.repeated, t.awaited = true, true
 				s.Advise(&t.peer, e.check(true), now)
 			}
-			if !disputed && (t.awaited || t.firm) {
+			if !e.disputed && (t.awaited || t.firm) {
 				break // they agree, so one speaks for all
 			}
 		}
 	}
-	if disputed {
+	if e.disputed {
 		s.settle(e, now)
 	} else if closed {
 		s.offerReference(e, now)

@@ -44,6 +44,7 @@ type askedCheck struct {
 	from     *link.Session
 	reply    wire.Checked
 	specimen wire.Specimen
+	disputed bool
 	next     checkPart
 }
 
@@ -143,7 +144,7 @@ func (h *Holder) takeCheck(s *link.Session, m *wire.Check, now clock.Time) {
 		h.coder.Send(s, &reply)
 		return
 	}
-	p.waiting = append(p.waiting, askedCheck{from: s, reply: reply, specimen: m.Specimen})
+	p.waiting = append(p.waiting, askedCheck{from: s, reply: reply, specimen: m.Specimen, disputed: m.Disputed})
 	h.putOffCheck(now)
 }
 
@@ -216,12 +217,13 @@ func (c probeCall) finish(h *Holder, err error, now clock.Time) {
 	if digest != 0 {
 		p.notePace(p.spent*warmup.MaxPositions/time.Duration(c.probe.Positions()), now)
 	}
-	if h.judgement.standing >= wire.Admitted { // until then, a probe takes no time from requests
+	asked := &p.waiting[0]
+	free := asked.disputed && asked.next == referenceInput // or a few disputes would leave no ration for the next
+	if h.judgement.standing >= wire.Admitted && !free {    // until then, a probe takes no time from requests
 		p.paidAt = max(p.paidAt, now) + probeShare*min(p.spent, p.took)
 	}
 	p.running, p.spent, p.took = nil, 0, min(p.spent, p.mostCharge())
 	h.putOffCheck(now)
-	asked := &p.waiting[0]
 	if !h.takeDigest(asked, digest) {
 		return
 	}

@@ -287,7 +287,6 @@ func TestLaterDisputesLetNoEarlierLoserRestart(t *testing.T) {
 		d.awaitConviction(p)
 		d.wrong = append(d.wrong, p)
 		d.kill(p)
-		d.runFor(time.Second) // or its peers run out of their ration, and miss the next one's only wrong answer
 	}
 	d.crash(d.gateway(), betweenTurns, false, false)()
 	d.runFor(10 * time.Second)
