@@ -11,13 +11,13 @@ import (
 	"fernhollow.example/baton/internal/verify/known"
 )
 
-// duel has a client retry after the proxy has resumed its first try, which lost its gateway as given.
+// duel has a client retry at a given try of its first request, whose first gateway is lost as given.
 // It returns an error unless the retry completes.
-func duel(t *testing.T, lose func(*http.Request), sameProxy bool) error {
+func duel(t *testing.T, lose func(*http.Request), sameProxy bool, retryAt int) error {
 	t.Helper()
 	var mu sync.Mutex
 	var running chan struct{} // is closed by the next try
-	resumed, tries := make(chan struct{}), 0
+	due, tries := make(chan struct{}), 0
 	gateway := func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodPost {
 			http.NotFound(w, r)
@@ -31,17 +31,24 @@ func duel(t *testing.T, lose func(*http.Request), sameProxy bool) error {
 		running = cut
 		mu.Unlock()
 		_ = http.NewResponseController(w).Flush()
-		switch try {
-		case 1:
+		if try == retryAt {
+			close(due)
+		}
+		if try == 1 {
 			lose(r)
 			return
-		case 2:
-			close(resumed)
 		}
 		select {
 		case <-cut:
 			fmt.Fprintln(w, keepalive.Superseded)
 		case <-time.After(1500 * time.Millisecond):
+			fmt.Fprint(w, keepalive.Comment)
+			_ = http.NewResponseController(w).Flush()
+		}
+		select {
+		case <-cut:
+			fmt.Fprintln(w, keepalive.Superseded)
+		case <-time.After(2 * time.Second): // by when a silent first try has moved
 			fmt.Fprint(w, tokenEvent, "data: [DONE]\n\n")
 		}
 	}
@@ -54,7 +61,7 @@ func duel(t *testing.T, lose func(*http.Request), sameProxy bool) error {
 	const body = `{"model":"fake","prompt":"Hi","stream":true}`
 	ticket := []string{"Baton-Ticket", fmt.Sprint(time.Now().Unix(), "-mine")}
 	defer begin(t, http.MethodPost, first+completionsPath, body, ticket...).Body.Close()
-	<-resumed
+	<-due
 	if retry := post(t, second, body, ticket...); retry.cut || retry.status != http.StatusOK {
 		return fmt.Errorf("the retry got %v", retry)
 	}
@@ -70,11 +77,12 @@ func fallSilent(r *http.Request) {
 
 func TestARetryOutlastsAFirstTryThatWasResumed(t *testing.T) {
 	t.Parallel()
-	t.Run("after a drain", func(t *testing.T) { must(t, duel(t, func(*http.Request) {}, false)) })
-	t.Run("after a pause", func(t *testing.T) { must(t, duel(t, fallSilent, true)) })
+	t.Run("after a drain", func(t *testing.T) { must(t, duel(t, func(*http.Request) {}, false, 2)) })
+	t.Run("after a pause", func(t *testing.T) { must(t, duel(t, fallSilent, true, 2)) })
+	t.Run("during a pause", func(t *testing.T) { must(t, duel(t, fallSilent, true, 1)) })
 }
 
 func TestKnownARetryAtAnotherProxyLosesToItsFirstTry(t *testing.T) {
 	t.Parallel()
-	known.Fails(t, "abandoned-try-fails-its-retry", duel(t, fallSilent, false))
+	known.Fails(t, "abandoned-try-fails-its-retry", duel(t, fallSilent, false, 2))
 }

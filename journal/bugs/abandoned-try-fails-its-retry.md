@@ -6,10 +6,12 @@
 
 **Cause.** A stream that is superseded resumes once for each earlier try of its own, since one of those may have come late. It counted every lost connection, and spent that allowance on the client's retry.
 
-**Fix.** Only a gateway that fell silent counts, since one that hangs up has ended its try. And a stream gives way at once if its proxy has a later one with the same ticket.
+**Fix.** Only a gateway that fell silent counts, since one that hangs up has ended its try. And a proxy ends a try as soon as it gets the same request with the same ticket.
+
+**A wrong guess.** At first the earlier try gave way only when a gateway said that it was superseded. A paused gateway says nothing, so that try resumed and cut the retry. A model tester failed 6 of 24 retries so.
 
 **Test.** `TestARetryOutlastsAFirstTryThatWasResumed`.
 
-**Cost.** A map entry for each running request that brings its own ticket.
+**Cost.** A hash of the body and a map entry for each running request that brings its own ticket.
 
 **Still open.** After a silent gateway, a retry at another proxy still loses once (`TestKnownARetryAtAnotherProxyLosesToItsFirstTry`). The cut would have to say whose try caused it, and stages pass no such name back. Giving every stream one more resume only moves the duel: whichever has more of them wins.

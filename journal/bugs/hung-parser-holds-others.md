@@ -1,17 +1,17 @@
-# A reply that hung a parser held up other requests (partly open)
+# A reply that hung a parser held up other requests twice
 
-**Found by** a model tester, as a lead. It was reproduced in a test of the package, and not on real processes.
+**Found by** a model tester, as a lead. It was reproduced in a test of the package, and not on real processes. The first wait is open, as `hung-parser-holds-replies`.
 
 **How it showed.** Other replies with parsers waited 10 s, until the engine was given up. The reply was then tried at the engine for prompts, where they had just gone, and they waited 10 s more. So did every prompt.
 
-**Cause.** A call in the parsers' line waited for the one before it, however long that took. And a suspect prompt is tried at the copy for long prompts, but a suspect reply was not.
+**Cause.** A suspect prompt is tried at the copy for long prompts, but a suspect reply was not.
 
-**Fix.** Once a call has lasted the 2 s that a parser waits for a lost engine, the line turns the others away, and they go where they would after a loss. A reply that has hung an engine is tried at the copy for long prompts.
+**Fix.** A reply that has hung an engine is tried there too.
 
-**Test.** `TestAReplyThatHangsEveryEngineHoldsUpNoOther` failed with a wait of 10.05 s.
+**Test.** `TestAReplyThatHasHungAnEngineIsTriedApart`.
 
-**Cost.** After a call of over 2 s that does return, each other parser has replayed its reply twice, once at each engine. The hung reply may wait for the copy to start, and long prompts wait for its second hang. With an engine that starts slowly, an innocent reply in a call that hung once waited 20 s, not 10.
+**Cost.** That reply may wait for the copy to start, and long prompts wait for its second hang. With an engine that starts slowly, an innocent reply in a call that hung once waited 20 s, not 10.
 
-**Not chosen.** Giving a parser's call 2 s in place of 10 would end engines that are merely slow. After a crash the reply stays with the engine that runs, since an innocent one would otherwise wait for a start.
+**Not chosen.** After a crash the reply stays with the engine that runs, since an innocent one would otherwise wait for a start.
 
-**Still open,** as `hung-parser-holds-replies`. A second bad reply hangs the engine that the others fled to, and so does a first one while the parsers have no engine of their own. Each further hang needs one more copy of the engine.
+**Tried, and taken back.** f01f76d3 let the other parsers leave an engine whose call had lasted 2 s, and the test passed. But each replays its whole reply where it goes, ahead of all prompts, and a long reply's replay is itself such a call. A model tester made one call take 2.5 s under six long chats. The parsers then swung between two engines for good: one chat had no token for 48 s, and every new prompt got 429. Letting them stay where they fled would end the swing, but one slow call would still replay every reply ahead of the prompts.

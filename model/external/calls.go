@@ -29,21 +29,12 @@ func (m *Model) Ready() error {
 	return nil
 }
 
-// inTurn runs calls on a process's present connection. It chooses again if that one's line turns it away.
-func (m *Model) inTurn(choose func() *process, kind class, bytes int, calls func(*conn) error) error {
-	p := choose()
-	err := p.line.enter(m.ctx, kind, &m.asker, bytes)
-	for errors.Is(err, errHeldUp) {
-		p = choose()
-		err = p.line.enter(m.ctx, kind, &m.asker, bytes)
-	}
-	if err != nil {
+// inTurn runs calls on a process's present connection.
+func (m *Model) inTurn(p *process, kind class, bytes int, calls func(*conn) error) error {
+	if err := p.line.enter(m.ctx, kind, &m.asker, bytes); err != nil {
 		return err
 	}
 	defer p.line.leave()
-	if p == &m.parsing { // only parsers have somewhere else to go
-		defer p.line.turnAwayAfter(movableWait)()
-	}
 	return calls(p.current())
 }
 
@@ -69,23 +60,20 @@ func (m *Model) submit(input []byte, choose func(suspect bool) *process, try fun
 		return err
 	}
 	attempts := func() {
-		if m.suspects.losses(input) >= maxLosses {
+		losses := m.suspects.losses(input)
+		if losses >= maxLosses {
 			err = errEndsEngines
 			return
 		}
-		var p *process
-		next := func() *process {
-			p = choose(m.suspects.losses(input) > 0)
-			return p
-		}
-		err = m.inTurn(next, m.class, len(input), guarded)
+		p := choose(losses > 0)
+		err = m.inTurn(p, m.class, len(input), guarded)
 		if !errors.Is(err, model.ErrEngineLost) {
 			return
 		}
 		if failure := m.revive(p); failure != nil {
 			err = fmt.Errorf("%w; starting it again: %w", err, failure)
 		} else if !endedEngine(err) {
-			err = m.inTurn(next, m.class, len(input), guarded)
+			err = m.inTurn(choose(m.suspects.losses(input) > 0), m.class, len(input), guarded)
 		}
 	}
 	if m.asker.Aside == nil {

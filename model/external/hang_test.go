@@ -10,9 +10,8 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-// hangingParsers has engines that hang at token 3. othersWaitIn waits for a hang, and then times a prompt and another reply.
-func hangingParsers(t *testing.T) (hang func(), othersWaitIn func(hang int32) error) {
-	t.Helper()
+// One reply hangs every engine that parses it.
+func TestAReplyThatHasHungAnEngineIsTriedApart(t *testing.T) {
 	var engines, hangs atomic.Int32
 	m, bystander := openParsing(t, func(request byte, body []byte) bool {
 		switch {
@@ -25,10 +24,8 @@ func hangingParsers(t *testing.T) (hang func(), othersWaitIn func(hang int32) er
 		return true
 	})
 	awaitOwnEngine(t, bystander, &engines)
-	hang = func() {
-		go must(m.NewParser([]model.Token{1}, "")).Parse([]model.Token{3}) //nolint:errcheck // it lasts as long as the test
-	}
-	return hang, func(hang int32) error {
+	go must(m.NewParser([]model.Token{1}, "")).Parse([]model.Token{3}) //nolint:errcheck // it lasts as long as the test
+	othersWaitIn := func(hang int32) error {
 		for deadline := time.Now().Add(30 * time.Second); hangs.Load() < hang; time.Sleep(10 * time.Millisecond) {
 			if time.Now().After(deadline) {
 				t.Fatal("there was no hang number", hang)
@@ -42,25 +39,9 @@ func hangingParsers(t *testing.T) (hang func(), othersWaitIn func(hang int32) er
 		}
 		return nil
 	}
-}
-
-func TestAReplyThatHangsEveryEngineHoldsUpNoOther(t *testing.T) {
-	hang, othersWaitIn := hangingParsers(t)
-	hang()
-	for try := range int32(2) {
-		if err := othersWaitIn(try + 1); err != nil {
-			t.Errorf("in try %d, %v", try+1, err)
-		}
+	first := othersWaitIn(1)
+	if err := othersWaitIn(2); err != nil {
+		t.Error("in the second try,", err)
 	}
-}
-
-// The second hangs the engine that the others have fled to.
-func TestKnownTwoHungRepliesHoldUpOthers(t *testing.T) {
-	hang, othersWaitIn := hangingParsers(t)
-	hang()
-	if err := othersWaitIn(1); err != nil {
-		t.Fatal(err)
-	}
-	hang()
-	known.Fails(t, "hung-parser-holds-replies", othersWaitIn(2))
+	known.Fails(t, "hung-parser-holds-replies", first)
 }

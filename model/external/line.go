@@ -2,7 +2,6 @@ package external
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -32,13 +31,10 @@ const (
 	resumesInARow = 8
 )
 
-var errHeldUp = errors.New("the call that has the turn may be hung")
-
 // line gives one call at a time its turn. Within a class, clients take turns.
 type line struct {
 	mu      sync.Mutex
 	taken   bool
-	held    bool              // see turnAwayAfter
 	queues  [classes][]*queue // the next client's first
 	resumes int               // turns since the last new request's
 }
@@ -54,7 +50,6 @@ type waiter struct {
 	arrived time.Time
 	bytes   int
 	turn    chan struct{}
-	err     error // set before turn is closed, if it was turned away
 }
 
 // enter returns nil once it is the call's turn, which must end with leave.
@@ -76,13 +71,13 @@ func (l *line) enter(ctx context.Context, kind class, asker *model.Asker, bytes 
 	}
 	select {
 	case <-w.turn:
-		return w.err
+		return nil
 	case <-ctx.Done():
 		err = ctx.Err()
 	case <-tooLong:
 		err = model.ErrBusy
 	}
-	if !l.withdraw(kind, asker.Client, w) && w.err == nil {
+	if !l.withdraw(kind, asker.Client, w) {
 		l.leave()
 	}
 	return err
@@ -92,9 +87,6 @@ func (l *line) enter(ctx context.Context, kind class, asker *model.Asker, bytes 
 func (l *line) join(kind class, asker *model.Asker, bytes int) (*waiter, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.held {
-		return nil, errHeldUp
-	}
 	if !l.taken {
 		l.taken = true
 		return nil, nil
@@ -124,7 +116,7 @@ func (l *line) queueOf(kind class, client string) *queue {
 	return nil
 }
 
-// withdraw reports false if the waiter has just been given its turn, or turned away.
+// withdraw reports false if the waiter has just been given its turn.
 func (l *line) withdraw(kind class, client string, w *waiter) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -135,37 +127,6 @@ func (l *line) withdraw(kind class, client string, w *waiter) bool {
 	q.waiters, q.bytes = slices.DeleteFunc(q.waiters, func(other *waiter) bool { return other == w }), q.bytes-w.bytes
 	l.queues[kind] = slices.DeleteFunc(l.queues[kind], func(q *queue) bool { return len(q.waiters) == 0 })
 	return true
-}
-
-// turnAwayAfter is for the call that has the turn. If that lasts longer than a wait, all others get errHeldUp until its end.
-func (l *line) turnAwayAfter(wait time.Duration) (end func()) {
-	ended := false
-	timer := time.AfterFunc(wait, func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if ended {
-			return
-		}
-		for _, q := range slices.Concat(l.queues[:]...) {
-			for _, w := range q.waiters {
-				w.err = errHeldUp
-				close(w.turn)
-			}
-		}
-		l.held, l.queues = true, [classes][]*queue{}
-	})
-	return func() {
-		timer.Stop()
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		ended, l.held = true, false
-	}
-}
-
-func (l *line) heldUp() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.held
 }
 
 // leave gives the turn to the next call.

@@ -38,9 +38,9 @@ func (m *Model) NewParser(prompt []model.Token, fields model.Fields) (model.Pars
 	return p, nil
 }
 
-// parsersHost is the parsers' own process. While that is not running or may be hung, they go first at the tokenizer's.
+// parsersHost is the parsers' own process. While that is not running, they go first at the tokenizer's.
 func (m *Model) parsersHost() *process {
-	if m.parsing.running() && !m.parsing.line.heldUp() {
+	if m.parsing.running() {
 		return &m.parsing
 	}
 	return &m.main
@@ -151,18 +151,14 @@ func (p *parser) reply() []byte {
 
 func (p *parser) parseOnce(tokens []model.Token, losses int, hung bool) (deltas [][]model.Delta, err error) {
 	m := p.model
-	if !m.parsing.running() && m.main.running() {
+	host := m.parsersHost()
+	if host != &m.parsing && m.main.running() {
 		m.reviveSoon(&m.parsing)
 	}
-	var host *process
-	choose := func() *process {
-		host = m.parsersHost()
-		if hung { // A second hang would hold up every prompt and parser. A crash is over sooner than a copy starts.
-			host = m.tokenizerFor(true)
-		}
-		return host
+	if hung { // A second hang would hold up every prompt and parser. A crash is over sooner than a copy starts.
+		host = m.tokenizerFor(true)
 	}
-	err = m.inTurn(choose, running, 0, func(c *conn) (err error) {
+	err = m.inTurn(host, running, 0, func(c *conn) (err error) {
 		err = answersBefore(c, losses)
 		if err == nil && c != p.conn {
 			err = p.move(host, c)
@@ -218,11 +214,7 @@ func readDeltas(body []byte, deltas [][]model.Delta) error {
 }
 
 func (p *parser) Close() {
-	if p.conn == nil {
-		return
-	}
-	if p.host.line.enter(context.Background(), running, &p.model.asker, 0) != nil {
-		time.AfterFunc(time.Second, p.Close) // The line is held up, by a call that may yet return.
+	if p.conn == nil || p.host.line.enter(context.Background(), running, &p.model.asker, 0) != nil {
 		return
 	}
 	defer p.host.line.leave()

@@ -46,7 +46,7 @@ type Pool struct {
 	config  Config
 	targets []target
 
-	// latest has the stream that was opened last with each ticket of a caller's.
+	// latest has, by [tried], the stream that was opened last.
 	latest sync.Map
 
 	mu      sync.Mutex

@@ -64,6 +64,8 @@ type Stream struct {
 	header     http.Header
 	ticket     string // see baton.Request
 	ownTicket  bool
+	tried      tried // these two are for a caller's ticket
+	cancel     context.CancelCauseFunc
 	cursor     []byte
 	prompt     packedPrompt
 
@@ -94,9 +96,10 @@ func (p *Pool) Open(ctx context.Context, generation Generation) (*Stream, error)
 	}
 	s.cursor = []byte(generation.Header.Get(CursorHeader))
 	if !s.ownTicket {
-		p.latest.Store(s.ticket, s) // before it cuts the earlier one
+		s.endEarlierTry()
 	}
 	if err := s.connect(nil); err != nil {
+		err = s.orSuperseded(err)
 		s.release()
 		return nil, err
 	}
@@ -182,8 +185,7 @@ func (s *Stream) read() Event {
 // giveWayOrResume leaves the completion to a try of the caller's. If both resumed, each would cut the other for ever.
 func (s *Stream) giveWayOrResume() {
 	callerRetries := !s.ownTicket || s.generation.CallerResumes || s.generation.Header.Get(CursorHeader) != ""
-	latest, _ := s.pool.latest.Load(s.ticket)
-	if s.strays--; s.strays < 0 && callerRetries || latest != nil && latest != s {
+	if s.strays--; s.strays < 0 && callerRetries {
 		s.end(ErrSuperseded)
 	} else {
 		s.resume(ErrSuperseded)
@@ -221,14 +223,15 @@ func (s *Stream) end(err error) {
 	if s.conn != nil {
 		s.conn.close()
 	}
-	s.conn, s.err = nil, err
-	s.watch.count(s.counts.ending(err))
+	s.conn, s.err = nil, s.orSuperseded(err)
+	s.watch.count(s.counts.ending(s.err))
 	s.release()
 }
 
 func (s *Stream) release() {
-	if !s.ownTicket {
-		s.pool.latest.CompareAndDelete(s.ticket, s)
+	if s.cancel != nil {
+		s.pool.latest.CompareAndDelete(s.tried, s)
+		s.cancel(nil)
 	}
 	s.pool.release()
 }
