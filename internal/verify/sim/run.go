@@ -23,8 +23,8 @@ import (
 const (
 	// runLimit is far more than any client needs to get its ending.
 	runLimit = 10 * time.Minute
-	// crawlLimit is for a network whose round trips may outlast a lease. Most proofs then come too late,
-	// so a window of one position moves only every few seconds.
+	// crawlLimit is for a network whose round trips may outlast a lease, or that loses a frame in twelve. Most
+	// proofs then come too late, or connections break, so a window of one position moves only every few seconds.
 	crawlLimit = 6 * runLimit
 	// freeLimit is how soon state must be freed once nobody wants it.
 	freeLimit = 10 * time.Second
@@ -324,7 +324,7 @@ func (w *world) awaitClients() {
 }
 
 func (w *world) patience() time.Duration {
-	if 2*w.network.lag > w.lease || w.tiered {
+	if 2*w.network.lag > w.lease || w.network.noise > 0 || w.tiered {
 		return crawlLimit
 	}
 	return runLimit
