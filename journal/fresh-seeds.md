@@ -49,3 +49,14 @@ Seed 5523695 is `stream-runs-beside-resume`. A gateway had given its holder up, 
 Seed 31035264 is `halt-and-late-resume-redo-step`, the rest of `halt-and-resume-redo-step`. A halting stage stayed its 5 s and left. The client then resumed without a token that had reached the gateway 5.1 s before, and that step ran again. The checker accepts the exit as its cause, but the seed still fails, since a run with only drains and resumes may redo nothing. The three seeds beside it above repeat a step in the same way, and pass because they also have a kill, a cut or a pause.
 
 Seeds 5220011 and 5250012 of `MODE='long histories'` each had a moment at which one more loss would have cost a stream a long rebuild: 6.2 s and 4.6 s.
+
+## A later round
+
+Four of some 55,000 fresh seeds failed, and none of them is fixed.
+
+| Seed | Cause |
+| --- | --- |
+| 61018070 | `halt-and-hung-call-stall-stream` |
+| 61022027 | After many evictions, the results of a stream's own replaced bindings took half of its only holder's 32 KB, so it stalled |
+| 62000247 | The checker. State goes within 40 ms of a stuck call's end, where it allows 10 |
+| 63002600, flaws | The checker. A stream rightly failed for a cached prefix that a convicted machine had made |

@@ -6,8 +6,10 @@
 
 **Fix.** Once all of a cell's gateways are lost, the retry's own gateway asks that cell's stages, as it does for a resume.
 
-**Test.** `TestARetryLooksIntoACellThatHasLostItsGateways`.
+**Test.** `TestARetryLooksIntoACellThatHasLostItsGateways`. On real processes, the tester's run had 13 such refusals before, and none after.
 
 **What lost.** Just leaving the cell out runs the first try's steps again. The next cell's gateway answers for those stages only once it has missed their gateways itself, which an idle one never does.
 
 **Cost.** Such a gateway links to the lost cell's stages, until 30 s after its last retry.
+
+**What is left.** A retry is still refused once if it comes just as the cell is lost, and the waits for its gateways and for a silent stage add up to 2.9 s. The longest in the simulator was 2.5 s.

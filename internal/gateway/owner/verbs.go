@@ -86,7 +86,7 @@ func (o *Owner) Reinstate(p *Peer, now clock.Time) {
 	}
 }
 
-// Withhold says whether generations that can be resumed wait for their next input.
+// Withhold says whether generations wait for their next input.
 func (o *Owner) Withhold(withhold bool) {
 	ends := o.withholds && !withhold
 	if o.withholds = withhold; !ends {
