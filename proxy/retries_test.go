@@ -58,7 +58,7 @@ func duel(t *testing.T, lose func(*http.Request), sameProxy bool, retryAt int) e
 	if !sameProxy {
 		_, second = start(t, urls...)
 	}
-	const body = `{"model":"fake","prompt":"Hi","stream":true}`
+	const body = `{"model":"fake","prompt":"Hi","stream":true,"seed":1,"top_p":1,"user":"a","temperature":1,"max_tokens":9,"n":1}`
 	ticket := []string{"Baton-Ticket", fmt.Sprint(time.Now().Unix(), "-mine")}
 	defer begin(t, http.MethodPost, first+completionsPath, body, ticket...).Body.Close()
 	<-due

@@ -8,7 +8,7 @@
 
 **Fix.** Only a gateway that fell silent counts, since one that hangs up has ended its try. And a proxy ends a try as soon as it gets the same request with the same ticket.
 
-**A wrong guess.** At first the earlier try gave way only when a gateway said that it was superseded. A paused gateway says nothing, so that try resumed and cut the retry. A model tester failed 6 of 24 retries so.
+**A wrong guess.** At first the earlier try gave way only when a gateway said that it was superseded. A paused gateway says nothing, so that try resumed and cut the retry. A model tester failed 6 of 24 retries so. The next try still failed 3 to 6 of them, since the proxy wrote a body's members in a random order, and so missed that two were the same.
 
 **Test.** `TestARetryOutlastsAFirstTryThatWasResumed`.
 

@@ -7,6 +7,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"unicode/utf8"
 
 	jsonv2 "github.com/go-json-experiment/json"
@@ -88,13 +90,14 @@ func Shrink(value json.RawMessage) json.RawMessage {
 	return shrunk
 }
 
-// Append appends an object that has members. It spares the values the second scan that [json.Marshal] would give them.
+// Append appends an object that has members, in the order of their names, so that a retry has the same bytes.
+// It spares the values the second scan that [json.Marshal] would give them.
 func Append(dst []byte, members map[string]json.RawMessage) []byte {
 	separator := byte('{')
-	for name, value := range members {
+	for _, name := range slices.Sorted(maps.Keys(members)) {
 		quoted, _ := json.Marshal(name) // a string cannot fail
 		dst = append(append(dst, separator), quoted...)
-		dst = append(append(dst, ':'), value...)
+		dst = append(append(dst, ':'), members[name]...)
 		separator = ','
 	}
 	return append(dst, '}')
