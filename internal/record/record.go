@@ -2,6 +2,8 @@
 package record
 
 import (
+	"time"
+
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/sys/clock"
 )
@@ -19,7 +21,26 @@ const (
 	// Regained: it has heard that holder again.
 	GaveUp
 	Regained
+	// Account: the node itself has noticed a [Lapse], which is in Stage and began Count milliseconds ago.
+	// Value is the instance of the gateway that a holder had work of. Older records lack it.
+	Account
 )
+
+// Lapse is what an [Account] tells of.
+type Lapse int
+
+// The lapses.
+const (
+	Paused       Lapse = iota // the node did not run
+	Unanswered                // the gateway acknowledges nothing, or the holder has no lease to speak under
+	Answered                  // that is over
+	Disconnected              // their session has ended
+)
+
+// Lapsed returns an [Account].
+func Lapsed(why Lapse, gateway uint64, lasted time.Duration, now clock.Time) Event {
+	return Event{Kind: Account, At: now, Stage: int(why), Value: gateway, Count: int(lasted / time.Millisecond)}
+}
 
 // Events of an owner. All have Generation.
 const (

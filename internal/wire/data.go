@@ -3,9 +3,11 @@ package wire
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/model"
 )
 
@@ -227,12 +229,15 @@ func (m *Chunk) fields(c *codec.Codec) {
 type Remnant struct {
 	Stage               int
 	Binding, Generation uint64
+	Earlier             uint64     // as in the [Bind] that made it
+	AcceptedAt          clock.Time // likewise
 	Tag                 Tag
 	Seen                Mark
 	Prompt, Length      int
 	First               int
-	For, FirmFor        time.Duration // after FirmFor, they may make way for other work
+	For, FirmFor        time.Duration // after FirmFor, they may leave the memory
 	Cut, Replaced       bool          // its stream was, or else its binding
+	Deposit             bool          // it goes by way of an owner, since there is no heir yet
 	InNotes             NoteLog       // see KeepsNotes
 	Makers              Makers        // as in [Copy]
 }
@@ -242,6 +247,8 @@ func (m *Remnant) fields(c *codec.Codec) {
 	c.Count(&m.Stage)
 	c.Uint64(&m.Binding)
 	c.Uint64(&m.Generation)
+	c.Uint64(&m.Earlier)
+	c.Duration(&m.AcceptedAt)
 	m.Tag.fields(c)
 	m.Seen.fields(c)
 	c.Count(&m.Prompt)
@@ -249,10 +256,29 @@ func (m *Remnant) fields(c *codec.Codec) {
 	c.Count(&m.First)
 	c.Span(&m.For)
 	c.Span(&m.FirmFor)
-	c.Flags(&m.Cut, &m.Replaced)
+	c.Flags(&m.Cut, &m.Replaced, &m.Deposit)
 	m.Makers.fields(c)
 	m.InNotes.fields(c)
 }
+
+const (
+	// CustodyBytes is the most deposits that an owner keeps for each stage.
+	CustodyBytes = 16 << 20
+	// RemnantOverhead is what each takes beside its size.
+	RemnantOverhead = 256
+)
+
+// Size is about what it takes with its payload.
+func (m *Remnant) Size(payload []byte) int { return len(payload) + int(m.InNotes.Bytes()) }
+
+// Serves reports whether it could spare a step to a stream whose client had some tokens, and which has passed some positions.
+func (m *Remnant) Serves(seen, passed int) bool {
+	spent := m.Replaced && m.Length < m.Prompt+seen
+	return m.Seen.Length <= seen && m.Length > passed && !spent
+}
+
+// Pack returns what [Coder.Decode] reads, for a message that is to be stored.
+func (c *Coder) Pack(m Message, payload []byte) []byte { return slices.Concat(c.encode(m), payload) }
 
 // Inherited answers a [Remnant].
 type Inherited struct {

@@ -216,6 +216,8 @@ type Answer struct {
 	Rank uint64
 	// Superseded means that a stream that seems later has been here.
 	Superseded bool
+	// Pending means that the holder is reading results from its disk, and must be asked again.
+	Pending bool
 }
 
 func (m *Answer) fields(c *codec.Codec) {
@@ -223,7 +225,7 @@ func (m *Answer) fields(c *codec.Codec) {
 	c.Byte((*uint8)(&m.Role))
 	c.Count(&m.Length)
 	c.Uint64(&m.Rank)
-	c.Bool(&m.Superseded)
+	c.Flags(&m.Superseded, &m.Pending)
 }
 
 // Advanced says how far a binding has got in a long prompt or rebuild. It comes every AdvancedEvery, and

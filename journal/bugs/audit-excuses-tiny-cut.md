@@ -25,15 +25,30 @@ These are no excuse either: a gateway's own cut, a fault of everything, a holder
 
 **Cost.** The audit remembers each completed stream for 37 s of the record.
 
+**A second round.** The audit still passed five of those cases, and believed every verdict if it had no `--faults`.
+
+| Rule | What now fails |
+| --- | --- |
+| A guest's result belongs to the epoch in which it was computed | The release's record of `guest-delivers-old-epochs-result` |
+| A fork is no failed call, if the resume left the only history that there was | The release's record of `inexact-resume-redoes-middle-stage` |
+| With no `--faults`, a stage that was given up must itself have recorded a pause or a cut. A lack of answers from a paused gateway is neither | Simulated runs in which the policy gives a holder up at random |
+
+Their tests are in `accounts_test.go`. Old records have no such accounts, so their verdicts are believed. On real processes, the last rule first called a true pause of 0.3 s a violation: the stage woke, read that it had lost its work, and so recorded nothing. It also first took the usual wait for an acknowledgement for a cut.
+
 **What it still passes.**
 
-- `pause-in-close-starts-late-steps`: a step's time is that of its permit's check, so this looks like a pause inside the call.
-- `resume-skips-late-heir`, if its cut is listed. A fault cannot say that it hit one link, and the heir had no work from another gateway to show that it was reached.
-- `haproxy-reruns-whole-reply`: nothing ties the two requests together.
-- `inexact-resume-redoes-middle-stage`. A gateway records a fork as a failed call, and that word is still believed. This cause was only read.
-- `guest-delivers-old-epochs-result`: a frame is judged by the name that it is sent under.
-- With no `--faults`, a gateway's verdict is still believed.
+- `pause-in-close-starts-late-steps`. Its record is the same as that of a pause inside the call. Recording the time of the call itself was rejected unbuilt: a pause between the check and the call can happen in any correct run.
+- `haproxy-reruns-whole-reply`. Its record is the same as that of two clients with one prompt.
+- `resume-skips-late-heir`, if its cut of one link is listed as a cut of the stage. Nothing in the record shows that others reached that stage. The manual says to leave such a cut out.
+- With no `--faults`: a gateway's own cut, which its stages cannot tell from theirs, and a resume's verdict on a stage that had no work from that gateway.
 
-**What the simulator is spared.** In `sim/waivers.go`, random runs waive the rules on healed faults and on holders that work for others. 14 of 20,000 seeds broke one. In seed 2787 a stage was given up 0.37 s after the last noise, with steps that it had begun since.
+**The simulator's waivers are gone.** Random runs had been spared three rules. Without them:
+
+- Most failures came from the policy that acts at random. It counted as a cut of every stage, and now counts against the one holder that it gives up.
+- Seed 18435 showed [a bug of bridges](dead-bridge-redoes-step.md).
+- A stage that works for one gateway is given up by another, if no stage can carry their link. That is the known issue `stage-of-other-gateway-redoes-step`, and only such cuts are excused.
+- A resume whose rebuild differs starts afresh at every stage, as it cannot tell which was wrong. The audit excuses that, as an engine's failure.
+- Seed 307 of `juries` is open. After a wipe and an outage of the directory, a gateway's link to two healthy stages ended just before they had their new names.
+- Seed 48929 was not traced, and later changes have shifted it. Under lasting packet loss, with a full disk, an heir ran a step whose result its holder had kept.
 
 **Wrong guess.** The full holder's case looked like one of keeping time. It passed because a binding that was declined has no time, so the whole check was skipped.

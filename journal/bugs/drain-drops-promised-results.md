@@ -14,4 +14,4 @@
 
 **Wrong guesses.** Offering each remnant once to each peer made a drain beside a briefly full peer take 39 s. Counting the 5 s for a peer to be named from the result's age let a drain with a short timeout leave before any gateway had answered.
 
-**What is left.** With no peer, the stage leaves 5 s after a stream has completed, or after its drain has timed out. Staying on would keep an in-place successor out until the waiting streams had failed. That is `halt-and-late-resume-redo-step`.
+**What this left.** With no peer, the stage left 5 s after a stream had completed, or after its drain had timed out. The gateways [now take those results](halt-and-late-resume-redo-step.md).

@@ -20,4 +20,4 @@
 
 Two seeds then showed state that outstayed its 10 s: 9540, and 1069 of `tiers`. A binding that was in a stuck export or import used to be dropped whole when its results expired. Its save now ends after 5 s by itself, and a replaced one's state goes when the transfer returns. Doing that for every binding also freed a preempted one's memory sooner, and seed 2 of the overfilled fleets then waited 5.2 s, not 4.9. Why was not traced.
 
-A resume that is over 5 s late can still repeat steps, at a stage that is out of memory and has had such a flood.
+That dropped results at a stage that was out of memory, so they [now go to the store](full-stage-drops-results.md).

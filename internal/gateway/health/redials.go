@@ -14,7 +14,8 @@ import (
 func (d *Detector) redial(h *Holder, now clock.Time) {
 	s := h.Link.Session()
 	pause := d.redialPause(h)
-	if min(h.unanswered, s.Silence(now)) < d.twoHeartbeats(h) || s.AwaitsWelcome() || now-h.dialedAt < pause {
+	early := min(h.unanswered, s.Silence(now)) < d.twoHeartbeats(h) && !s.Bridged()
+	if early || s.AwaitsWelcome() || now-h.dialedAt < pause {
 		return
 	}
 	if d.seeksGap(h, pause, now) || d.seemsReachable(h) && d.redials.Take(now) {
@@ -38,7 +39,8 @@ func (d *Detector) seeksGap(h *Holder, pause time.Duration, now clock.Time) bool
 }
 
 // seemsReachable reports whether a witness reaches a suspect, or the gateway's own link has come back since its last try.
+// If a bridge has fallen silent, the direct way may have healed long ago.
 func (d *Detector) seemsReachable(h *Holder) bool {
 	found := h.inquiry.finding()
-	return found == link.Reached || found == link.Unanswered && d.elsewhere.since > max(h.suspectedAt, h.dialedAt)
+	return h.Link.Session().Bridged() || found == link.Reached || found == link.Unanswered && d.elsewhere.since > max(h.suspectedAt, h.dialedAt)
 }

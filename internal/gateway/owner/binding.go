@@ -217,7 +217,7 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	switch m.Role {
 	case wire.Current:
 		slot.current, m.Earlier, m.Keys, m.Force = b, g.earlier.Generation, g.keysToFind(), g.resumed
-		m.Newest, m.Seeking = g.seeking != nil, g.Seeks(stage)
+		m.Newest, m.Seeking = g.seeking != nil && g.Resumes(), g.Seeks(stage)
 		if g.seeking != nil && !g.Seeks(stage) {
 			m.Rank = g.rank
 		}
@@ -248,6 +248,9 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	o.record(record.Event{
 		Kind: record.Placed, Stage: stage, Binding: b.id, Name: p.Address.Name, Epoch: p.Address.Epoch, Value: p.Address.Instance,
 	}, g, now)
+	if m.Role != wire.Copying {
+		o.giveDeposits(g, p, m.Limit, now)
+	}
 	if m.Earlier == g.id { // its holder has them
 		m.Sampling.Fields = ""
 	}

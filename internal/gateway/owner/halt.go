@@ -29,6 +29,7 @@ func (p *Peer) Halting() bool { return p.halting }
 // followDeparture takes a holder's report. Those come for as long as it has a current binding.
 func (o *Owner) followDeparture(p *Peer, m *wire.Report, now clock.Time) {
 	p.draining = m.Draining
+	o.passDeposits(p, now)
 	if !m.Halting {
 		return
 	}

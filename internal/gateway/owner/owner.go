@@ -95,12 +95,14 @@ type Owner struct {
 	bindings    map[uint64]*Binding
 	congested   flow.Waiting[*Binding]
 	detours     detours
+	custody     custody
 	lastID      uint64
 	questions   []wire.Question // room for Locate
 
 	lackingNotes    flow.Waiting[*noteFeed]
 	stallsCheckedAt clock.Time
-	withholds       bool // see Withhold
+	tickedAt        clock.Time // or 0 if it had no generations then
+	withholds       bool       // see Withhold
 }
 
 // New returns an owner, which does nothing until Start.
@@ -118,6 +120,9 @@ func (o *Owner) Start(links *link.Table) { o.links = links }
 // away unflushed, so holders keep their state for a while, and a new Launch finds it as a resume would.
 func (o *Owner) Stop(now clock.Time) {
 	for _, g := range o.generations {
+		if g.Routed() {
+			g.seekAgain()
+		}
 		o.unroute(g, record.Cancelled, wire.Unbind{}, now)
 		g.resumed = true
 	}
@@ -181,6 +186,8 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Kept, *wire.IdleTurns, *wire.Warning, *wire.Crashed, *wire.Located, *wire.Introductions, *wire.Claimed, *wire.FoundTurn,
 		*wire.Judged, *wire.Precedent, *wire.Findings, *wire.CheckDue, *wire.Checked, *wire.Convictions:
 		o.config.Policy.Heard(p, m, now)
+	case *wire.Remnant:
+		o.custody.take(p, m, payload, now)
 	case *wire.Ready:
 		o.with(m.Binding, func(b *Binding) { o.takeReady(b, m, now) })
 	case *wire.Advanced:
@@ -232,6 +239,18 @@ func (o *Owner) Tick(now clock.Time) {
 		o.evictFenced(now)
 	}
 	o.endStalled(now)
+	o.accountForPause(now)
+}
+
+// accountForPause records a gap between ticks, in which holders had no answers through no fault of their own.
+func (o *Owner) accountForPause(now clock.Time) {
+	const shortest = 60 * time.Millisecond
+	if gap := now - o.tickedAt; gap >= shortest && o.tickedAt != 0 && o.config.Audit != nil {
+		o.config.Audit.Record(record.Lapsed(record.Paused, 0, gap, now))
+	}
+	if o.tickedAt = 0; len(o.generations) > 0 {
+		o.tickedAt = now
+	}
 }
 
 // Deadline is when the next revoked permit ends.

@@ -46,7 +46,7 @@ func (g *Generation) stopSeeking(stage int) {
 func (o *Owner) Locate(resumes []*Generation, p *Peer, number uint64, viewed directory.Epoch, now clock.Time) {
 	o.questions = o.questions[:0]
 	for _, g := range resumes {
-		if g.rank == 0 && !g.Ended() { // a later resume has mostly seen more, and then need not ask twice
+		if g.rank == 0 && g.Resumes() && !g.Ended() { // a later resume has mostly seen more, and then need not ask twice
 			g.Outrank(uint64(g.seen.Length) << 32)
 		}
 		o.questions = append(o.questions, wire.Question{
@@ -92,8 +92,12 @@ func (o *Owner) Recall(g *Generation, found map[int]*Peer, now clock.Time) {
 	o.config.Policy.Changed(g)
 }
 
-// dropRelaunched leaves those generations of the last instance that still wait for a route. They do not search
-// as a resume does, so their holders must stay for them.
+// seekAgain is for a generation that outlives its owner's instance. Its holders are known, so it searches only if one declines.
+func (g *Generation) seekAgain() {
+	g.seeking, g.asking = slices.Repeat([]bool{true}, len(g.slots)), g.Asking()
+}
+
+// dropRelaunched leaves those generations of the last instance that still wait for a route. Their holders stay for them.
 func (o *Owner) dropRelaunched() {
 	o.relaunching = slices.DeleteFunc(o.relaunching, func(g *Generation) bool { return g.Routed() || g.Ended() })
 }

@@ -29,6 +29,7 @@ type search struct {
 	best  map[int]located
 	asked []*question // by stage, or nil
 	scout *scout      // nil for a resume
+	again bool        // some answer was pending
 }
 
 type located struct {
@@ -56,7 +57,7 @@ func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
 			s.ask(pending, stage)
 		}
 	}
-	if s.awaitsAnswers(pending) {
+	if pending.again || s.awaitsAnswers(pending) {
 		return true
 	}
 	found := pending.found()
@@ -141,7 +142,12 @@ func (s *Gateway) tendSearches(now clock.Time) {
 	}
 	s.searchesDue = now + tickEvery
 	for _, id := range slices.Sorted(maps.Keys(s.searches)) {
-		if pending := s.searches[id]; pending.scout == nil && !s.awaitsAnswers(pending) {
+		pending := s.searches[id]
+		if pending.again {
+			pending.again = false
+			pending.withdraw()
+		}
+		if pending.scout == nil && !s.awaitsAnswers(pending) {
 			s.noteChange(pending.generation)
 		}
 	}
@@ -162,6 +168,8 @@ func (s *Gateway) takeAnswer(p *owner.Peer, m *wire.Answer, now clock.Time) {
 		pending.withdraw()
 		s.noteChange(g)
 	case m.Rank < g.Rank(): // it has been asked again
+	case m.Pending:
+		pending.again = true
 	case m.Length > 0 && !listingOf(p).conduct.miscomputes():
 		if m.Role == wire.Copying {
 			s.noteFoundCopy(g, holderOf(p), m.Length)

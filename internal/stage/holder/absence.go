@@ -22,6 +22,7 @@ const ownerSilence = 7 * time.Second
 // watchOwners takes the time since its last call. Of a long gap, the process was frozen for most.
 func (h *Holder) watchOwners(passed time.Duration, now clock.Time) {
 	for _, o := range slices.Backward(h.owners) {
+		h.accountFor(o, passed, now)
 		o.unleased = min(o.unleased+min(passed, watchEvery), o.link.Unproven(now))
 		if o.unleased < 0 || !h.links.Leased(now) {
 			o.unleased = 0
@@ -85,7 +86,7 @@ func (h *Holder) noteRelaunched(s *link.Session, m *wire.SendCache) {
 // endLeftStream is for a binding that only a client's resume can still want. That searches, so a drain can hand its results on.
 func (h *Holder) endLeftStream(b *binding, now clock.Time) {
 	b.cut = b.hasCursor
-	h.unbind(b, &wire.Unbind{Linger: !b.owner.absent, Finished: b.owner.absent, HeldUp: true, Delivered: b.surelyDelivered()}, now)
+	h.unbind(b, &wire.Unbind{Linger: !b.owner.absent, Finished: b.owner.absent, Delivered: b.surelyDelivered()}, now)
 }
 
 // surelyDelivered is wire.Unbind.Delivered, as far as the holder can tell. A token is made of all earlier outputs.

@@ -105,7 +105,7 @@ type tenure struct {
 	hasCursor bool // see wire.Bind
 	cut       bool // its stream did not complete, so a resume is likely
 	replaced  bool // see wire.Unbind
-	// An ended binding's results stay until retireUntil. From firmUntil on, they may make way: see remnants.go.
+	// An ended binding's results stay until retireUntil. From firmUntil on, they may leave the memory: see shelf.go.
 	retireUntil, firmUntil clock.Time
 	service                service
 }
@@ -113,6 +113,7 @@ type tenure struct {
 // contents is what a binding has accepted and computed. It can outlive its generation.
 type contents struct {
 	doubts    trust.Doubts
+	unread    unread
 	inSums    sums
 	inputs    inputs
 	inNotes   wire.NoteLog // see wire.KeepsNotes
@@ -182,6 +183,9 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	if h.superseded(o, m, now) {
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.TakenOver})
 		return nil
+	}
+	if m.Role != wire.Copying {
+		h.unshelve(m.Tag, m.Seen.Length, m.Limit, now) // a search waits for what is on the disk
 	}
 	b := h.earlierSelf(m)
 	if m.Seeking && (b == nil || b.role != wire.Current || b.yielded || b.replaced || b.generation != m.Earlier) { // another may have got further

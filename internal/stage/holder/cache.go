@@ -43,7 +43,7 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 	}
 	b.handedOff, b.finished, b.delivered = m.HandedOff, m.Finished, m.Delivered
 	if m.Linger || m.Finished {
-		b.retireUntil, b.firmUntil = endedAt+wire.ResultsTime, endedAt+firmTime(m)
+		b.retireUntil, b.firmUntil = endedAt+wire.ResultsTime, endedAt+lingerTime
 	}
 	if b.retireUntil > 0 && b.role == wire.Current {
 		h.countResults(b, h.remnantBytes(b))
@@ -191,6 +191,7 @@ func (h *Holder) expireRetired(now clock.Time) {
 	})
 	h.expireRemnants(now, now)
 	h.remnants.stopWaiting(now)
+	h.tendShelf(now)
 }
 
 func (h *Holder) dropRetired(now clock.Time) {

@@ -17,12 +17,24 @@ func (h *Holder) Halt(now clock.Time) bool {
 		h.reportToAll(now)
 	}
 	h.watchLease(now)
-	needed := func(b *binding) bool { return b.keepsHalt(now) }
-	return h.drainWatch.hopeless(now) || !slices.ContainsFunc(h.bindings, needed) && !h.awaitsResume(now)
+	if h.drainWatch.hopeless(now) {
+		return true
+	}
+	if slices.ContainsFunc(h.bindings, (*binding).awaitsFlush) {
+		return false
+	}
+	stays := slices.ContainsFunc(h.bindings, func(b *binding) bool { return b.keepsHalt(now) }) || h.awaitsResume(now)
+	if stays && h.remnants.hasHeir(now) {
+		return false
+	}
+	over, safe := h.deposit(now)
+	return over && (safe || !stays)
 }
 
-// keepsHalt reports whether a binding may have a result that its stream, or a resume of it, would otherwise compute again.
-// A copy counts until its owner drops it, since the order to take over may be on its way.
+// awaitsFlush is also true of a copy until its owner drops it, since the order to take over may be on its way.
+func (b *binding) awaitsFlush() bool { return b.refills == nil && b.owner != nil && !b.flushed }
+
+// keepsHalt reports whether a binding may have a result that a resume would compute again, unless the owners take it.
 func (b *binding) keepsHalt(now clock.Time) bool {
 	switch {
 	case b.refills != nil:
@@ -30,7 +42,7 @@ func (b *binding) keepsHalt(now clock.Time) bool {
 	case b.owner == nil:
 		return b.role == wire.Current && now < b.retireUntil
 	}
-	return !b.flushed || now < b.haltsUntil
+	return now < b.haltsUntil
 }
 
 // takeFlushed goes by the first such message, since the owner sends one for each report.

@@ -41,6 +41,7 @@ func (h *Holder) resultsAhead(spare *binding, m *wire.Activate) *binding {
 // inheritResults returns the binding that is to be activated: the spare, or one with more results that has taken its place.
 // That one goes on from the spare's cursor, so all that the spare has told its owner and its source stays true.
 func (h *Holder) inheritResults(spare *binding, m *wire.Activate, now clock.Time) *binding {
+	h.unshelve(spare.tag, spare.seen.Length, m.Resume, now)
 	b := h.resultsAhead(spare, m)
 	if b == nil {
 		h.record(record.Bound, spare, 0, 0, 0, now)
@@ -56,7 +57,7 @@ func (h *Holder) inheritResults(spare *binding, m *wire.Activate, now clock.Time
 		h.revive(b, terms)
 	}
 	b.seen = spare.seen
-	h.reblank(b, min(blanked, b.log.Len()))
+	h.reblank(b, blanked)
 	read := m.Consumed
 	forked := read.Length <= b.log.Len() && b.logSums.at[read.Length] != read.Sum && !h.mayDiffer()
 	if forked || b.inSums.at[cursor] != spare.inSums.at[cursor] { // its results are of another history

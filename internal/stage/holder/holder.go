@@ -308,7 +308,9 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.receivedChunk(s, len(payload), m.Awaited, now)
 		return h.takeCachedChunk(s, m, payload, now)
 	case *wire.Remnant:
-		h.received(s, len(payload), 0, now)
+		if !m.Deposit { // owners go by their links' own windows
+			h.received(s, len(payload), 0, now)
+		}
 		return h.takeRemnant(s, m, payload, now)
 	case *wire.Inherited:
 		h.remnants.inherited(m, now)

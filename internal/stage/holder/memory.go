@@ -353,7 +353,7 @@ func (h *Holder) makeRoomFor(b *binding, bytes int64, now clock.Time) bool {
 	} else {
 		h.makeRoom(bytes, now)
 	}
-	h.dropLateResults(b, bytes, now)
+	h.shelveForRoom(b, bytes, now)
 	return h.free() >= bytes
 }
 

@@ -69,11 +69,15 @@ func (h *Holder) sendOutputs(b *binding, f *feed) (congested bool) {
 
 // appendNotes adds to a copy's payload the notes of the positions from one to another, if there are any.
 func (b *binding) appendNotes(payload []byte, from, to int) []byte {
+	return b.appendNotesFrom(payload, max(from, b.firstToken()), to)
+}
+
+func (b *binding) appendNotesFrom(payload []byte, from, to int) []byte {
 	if b.notes == nil {
 		return payload
 	}
 	var notes []string
-	for position := max(from, b.firstToken()); position < to; position++ {
+	for position := from; position < to; position++ {
 		notes = append(notes, b.noteAt(position))
 	}
 	var c codec.Codec

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -20,11 +21,14 @@ type owner struct {
 	bindings, live       int
 	boundAt              clock.Time // when bindings last rose from zero
 	// unleased is for how long it has shown no lease while this holder ran, and had one.
-	unleased time.Duration
-	absent   bool // since absentAt: see absence.go
-	absentAt clock.Time
-	replaced bool // a later instance has come from its address
-	relieved bool // and has taken over all that it wants
+	unleased   time.Duration
+	absent     bool // since absentAt: see absence.go
+	absentAt   clock.Time
+	replaced   bool          // a later instance has come from its address
+	relieved   bool          // and has taken over all that it wants
+	heartbeat  time.Duration // see account.go
+	unanswered bool
+	deposits   deposits
 	// introduced is introductions.total when it last searched here.
 	introduced int
 }
@@ -111,6 +115,9 @@ func (h *Holder) dropAll(o *owner, now clock.Time) {
 }
 
 func (h *Holder) loseOwner(o *owner, now clock.Time) {
+	if o.bindings > 0 {
+		h.recordLapse(o, record.Disconnected, now-h.checkedAt, now)
+	}
 	h.dropAll(o, now)
 	h.owners = slices.DeleteFunc(h.owners, func(other *owner) bool { return other == o })
 }

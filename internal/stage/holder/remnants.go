@@ -2,7 +2,6 @@ package holder
 
 import (
 	"slices"
-	"time"
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/blocks"
@@ -20,7 +19,7 @@ const (
 	// remnantOverhead is about what a binding itself takes.
 	remnantOverhead = 2 << 10
 	// Results that no resume has come for at once keep one part in lateShare of the memory. Beyond
-	// that the oldest make way, or a flood of hang-ups would keep all work out.
+	// that the oldest go to the store: see shelf.go.
 	lateShare = 64
 )
 
@@ -41,19 +40,12 @@ type remnants struct {
 	cut, finished []remnant
 	// bytes is all results that outlast their state, also of bindings that have yet to lose it. See countResults.
 	bytes int64
-	// lateBytes is those that count here instead, since they may make way.
+	// lateBytes is those that count here instead, since they may go to the shelf.
 	lateBytes int64
+	shelf     shelf
 	// heir is the peer that an owner last named for them, at heirAt. Until one has, that is when the drain began.
 	heir   link.Peer
 	heirAt clock.Time
-}
-
-// firmTime is how long an ended generation's results stay, whatever else wants the memory.
-func firmTime(m *wire.Unbind) time.Duration {
-	if m.HeldUp {
-		return wire.ResultsTime
-	}
-	return lingerTime
 }
 
 func (r remnant) recent(now clock.Time) bool { return now < r.since+lingerTime }
@@ -82,7 +74,9 @@ func (h *Holder) remnantBytes(b *binding) int64 {
 }
 
 // Remnants is the number of ended generations of which the holder keeps only the results.
-func (h *Holder) Remnants() int { return len(h.remnants.cut) + len(h.remnants.finished) }
+func (h *Holder) Remnants() int {
+	return len(h.remnants.cut) + len(h.remnants.finished) + len(h.remnants.shelf.list)
+}
 
 // ResultBytes is as in wire.Report.Results.
 func (h *Holder) ResultBytes() int64 { return h.remnants.bytes }
@@ -171,24 +165,12 @@ func (h *Holder) revive(b *binding, m *wire.Bind) {
 
 func (h *Holder) expireRemnants(by, now clock.Time) {
 	h.takeRemnants(func(r remnant) bool { return r.until <= by }, func(b *binding) { h.drop(b, now) })
+	h.dropShelved(by, now)
 	for i := range h.remnants.finished {
 		if r := &h.remnants.finished[i]; !r.late && now >= r.firmUntil {
 			h.memory.retry = true
 			h.countResults(r.binding, 0)
 			r.late, h.remnants.lateBytes = true, h.remnants.lateBytes+r.claimed
 		}
-	}
-}
-
-// dropLateResults frees them, the oldest first, until a binding can have some bytes. Their share goes
-// only to a generation that runs alone, and so could get the memory in no other way.
-func (h *Holder) dropLateResults(needy *binding, bytes int64, now clock.Time) {
-	kept := h.capacity() / lateShare
-	if needy.role == wire.Current && h.stats.Live == 1 {
-		kept = 0
-	}
-	wanted := func() bool { return h.remnants.lateBytes > kept && h.free() < bytes }
-	if wanted() {
-		h.takeRemnants(func(r remnant) bool { return r.late && wanted() }, func(b *binding) { h.drop(b, now) })
 	}
 }

@@ -48,7 +48,7 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 		own := m.Role == wire.Current && b.acceptedAt == m.AcceptedAt
 		earlier := b.generation != m.Generation && (m.Newest || own || b.continues(m.Earlier))
 		demoted := m.Earlier == m.Generation && b.generation == m.Generation && b.yielded && !b.stateless
-		if !earlier && !demoted || b.tag != m.Tag || b.seen.Length > m.Seen.Length || b.refills != nil {
+		if !earlier && !demoted || b.tag != m.Tag || !b.canGive(m) || b.refills != nil {
 			return
 		}
 		if b.isSpentVictim(m.Seen.Length) || b.replaced && m.Role == wire.Copying {
@@ -90,7 +90,7 @@ func (b *binding) continues(generation uint64) bool {
 func (h *Holder) locate(o *owner, m *wire.Locate, now clock.Time) {
 	has := make(map[wire.Tag]bool, len(m.Questions))
 	for _, q := range m.Questions {
-		has[q.Tag] = false
+		has[q.Tag] = h.remnants.shelf.byTag[q.Tag] > 0
 	}
 	note := func(tag wire.Tag) {
 		if _, asked := has[tag]; asked {
@@ -107,7 +107,7 @@ func (h *Holder) locate(o *owner, m *wire.Locate, now clock.Time) {
 	}
 	reply := wire.Located{Number: m.Number}
 	for _, q := range m.Questions {
-		if a := h.answer(o, &q, has[q.Tag], now); a.Length > 0 || a.Superseded || a.Rank != q.Rank {
+		if a := h.answer(o, &q, has[q.Tag], now); a.Length > 0 || a.Pending || a.Superseded || a.Rank != q.Rank {
 			reply.Answers = append(reply.Answers, a)
 		}
 	}
@@ -120,13 +120,14 @@ func (h *Holder) answer(o *owner, m *wire.Question, has bool, now clock.Time) wi
 	answer := wire.Answer{Generation: m.Generation}
 	resume := &wire.Bind{
 		Generation: m.Generation, Earlier: m.Earlier, Tag: m.Tag, Seen: wire.Mark{Length: m.Seen},
-		Newest: true, Resumes: true, AcceptedAt: m.AcceptedAt, Rank: m.Rank,
+		Newest: true, Resumes: m.AcceptedAt != 0, AcceptedAt: m.AcceptedAt, Rank: m.Rank,
 	}
 	answer.Rank, answer.Superseded = h.noteStream(o, resume, true, now)
 	if !has || answer.Superseded || answer.Rank != m.Rank {
 		return answer
 	}
-	if b := h.furthest(resume); b != nil {
+	answer.Pending = !h.unshelve(m.Tag, m.Seen, 0, now)
+	if b := h.furthest(resume); b != nil && !answer.Pending {
 		answer.Role, answer.Length = b.role, b.begun()
 		if b.owner != nil {
 			h.coder.Send(b.owner.link, &wire.Dropped{Binding: b.id, Cause: wire.TakenOver})
@@ -173,7 +174,7 @@ func (h *Holder) takeOver(b *binding, m *wire.Bind, blanked int, named bool, now
 	b.in.Cursor = min(b.in.Cursor, b.known-1) // a standby vouches for no more than it has compared
 	b.presumed = b.in.Cursor > b.prompt
 	b.cold = b.cold && b.log.Len() == 0 && b.fetched == 0
-	h.reblank(b, min(blanked, b.log.Len()))
+	h.reblank(b, blanked)
 	b.inherited = b.computed()
 	h.settleSpent(b)
 	h.noteInherited(b, wire.Reused{Earlier: named}, now)
@@ -256,21 +257,6 @@ func (h *Holder) confirm(b *binding, length int, sum uint32, now clock.Time) boo
 	h.release(b)
 	h.grant(b, 1)
 	return true
-}
-
-// reblank makes a log that was taken over, and its checksums, what the binding would have computed.
-// Below a position, they are so already.
-func (h *Holder) reblank(b *binding, from int) {
-	if !h.isLast() {
-		return
-	}
-	b.logSums.truncate(from)
-	for from < b.log.Len() {
-		outputs, count := b.log.Run(from, b.log.Len()-from)
-		h.blank(b, outputs, from)
-		b.logSums.extend(outputs, h.outBytes)
-		from += count
-	}
 }
 
 func (h *Holder) isLast() bool { return h.config.Stage == h.config.Spec.Stages-1 }

@@ -137,7 +137,7 @@ func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 	}
 	h.outgoing.takeBack(t)
 	h.unpin(t.binding())
-	if t.binding().replaced { // nobody wants its state
-		h.finishRetiring(t.binding(), now)
+	if b := t.binding(); b.replaced || now >= b.workSince+lingerTime { // if it has ended, nobody wants its state
+		h.finishRetiring(b, now)
 	}
 }

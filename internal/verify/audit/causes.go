@@ -19,15 +19,53 @@ func (c *Checker) failed(g *generation, b *binding, position int32) bool {
 	switch {
 	case b.lost == never, b.after != nil && b.after.wasCrowned.precedes(b.wasLost):
 		return false
-	case b.cause == record.GivenUp, b.cause == record.LogGone, b.cause == record.CutOff:
+	case b.cause == record.GivenUp, b.cause == record.LogGone, b.cause == record.CutOff, b.cause == record.CallFailed && c.forkedInVain(g, b):
 		return false
 	}
-	return b.cause == record.CallFailed || c.outOfReach(b.holder, g.owner, b.steppedAt(position), b.lost)
+	return b.cause == record.CallFailed || c.wasOutOfReach(g, b, position)
+}
+
+// forkedInVain reports whether a resume gave a token of its own, where a sound holder had followed the only earlier history.
+// An owner records such a fork as a failed call.
+func (c *Checker) forkedInVain(g *generation, b *binding) bool {
+	if !g.inexact || b.before != nil || !b.wasFreed.came() || b.spoiled || b.fruitless > 0 || len(g.tokens) == 0 || g.tokens[0].at > b.lost {
+		return false
+	}
+	histories := 0
+	for _, id := range c.completions[g.completion] {
+		if other := c.generations[id]; other != nil && other.began < g.began {
+			histories += other.histories()
+		} else if r := c.remains[id]; r != nil && r.began < g.began {
+			histories += r.histories
+		}
+	}
+	return histories == 1
+}
+
+// histories is how many an inexact model's generation can have left: one for each time that a last stage's binding stepped.
+func (g *generation) histories() (count int) {
+	for _, b := range g.reigns {
+		if b.stage == g.stages-1 && b.reach(record.Stepped, never) > 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // lostForNothing reports whether an owner gave up the results of a holder that it could reach.
 func (c *Checker) lostForNothing(g *generation, b *binding, position int32) bool {
-	return b.cause == record.CutOff || b.cause == record.Gone && !c.outOfReach(b.holder, g.owner, b.steppedAt(position), b.lost)
+	return b.cause == record.CutOff || b.cause == record.Gone && !c.wasOutOfReach(g, b, position)
+}
+
+// wasOutOfReach is outOfReach for a binding that its owner gave up.
+func (c *Checker) wasOutOfReach(g *generation, b *binding, position int32) bool {
+	holder, begun := b.holder, b.steppedAt(position)
+	hasAccount := b.wasBound.precedes(b.wasLost) && holder.Accounts // one that the order never reached has noticed nothing
+	if c.options.AllFaults || !c.options.Accounts || !hasAccount {
+		return c.outOfReach(holder, g.owner, begun, b.lost)
+	}
+	faults := append(c.ownFaults(holder, g.owner, b.lost), c.options.Faults...)
+	return c.exited(holder, g.owner, b.lost) || c.explains(faults, holder, begun, b.lost)
 }
 
 // steppedAt is when the binding began a position's step, or 0.
@@ -50,16 +88,17 @@ func (p *Process) stopped() clock.Time { return min(p.left, p.end) }
 // outOfReach reports whether an owner had a true cause, at some time, to do without a step that a holder had begun.
 // Only a fault of that very holder is one, and not if it was over before the step.
 func (c *Checker) outOfReach(holder, owner *Process, begun, at clock.Time) bool {
-	if !c.options.AllFaults || holder == nil || c.exited(holder, owner, at) {
-		return true
-	}
-	return slices.ContainsFunc(c.options.Faults, func(f Fault) bool {
+	return !c.options.AllFaults || holder == nil || c.exited(holder, owner, at) || c.explains(c.options.Faults, holder, begun, at)
+}
+
+func (c *Checker) explains(faults []Fault, holder *Process, begun, at clock.Time) bool {
+	return slices.ContainsFunc(faults, func(f Fault) bool {
 		switch lasted := f.end() - f.start(); {
 		case f.start() > at+c.options.Tolerance || f.end() <= at-waitLimit, f.Beside, f.everywhere(), !c.hits(&f, holder):
 			return false
-		case f.end() < begun-c.options.Tolerance && c.applies(HealedFaults):
+		case f.end() < begun-c.options.Tolerance:
 			return false
-		case f.Cut && lasted < liveSilence && holder.workedThrough(f.start(), max(f.end(), at)) && c.applies(ReachedHolders):
+		case f.Cut && !f.NoCarrier && lasted < liveSilence && holder.workedThrough(f.start(), max(f.end(), at)):
 			return false
 		default:
 			return f.Lingers || lasted >= c.options.Permit

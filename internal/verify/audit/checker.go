@@ -31,6 +31,7 @@ type Checker struct {
 	claims      map[string][]claim
 	generations map[uint64]*generation
 	remains     map[uint64]*remains // of generations that were judged, and may be resumed
+	instances   map[uint64]*Process
 	completions map[uint64][]uint64 // the generations of each
 	report      Report
 	// orphansOwners are the gateways of the generations whose beginning no record has.
@@ -50,7 +51,7 @@ type claim struct {
 func NewChecker(options Options) *Checker {
 	return &Checker{
 		options: options, claims: map[string][]claim{}, generations: map[uint64]*generation{},
-		remains: map[uint64]*remains{}, completions: map[uint64][]uint64{}, orphansOwners: map[origin]bool{},
+		remains: map[uint64]*remains{}, completions: map[uint64][]uint64{}, orphansOwners: map[origin]bool{}, instances: map[uint64]*Process{},
 	}
 }
 
@@ -64,6 +65,9 @@ type Process struct {
 	left    clock.Time // when it stopped serving
 	// Verdicts means that it records which holders it gives up. Older records do not.
 	Verdicts bool
+	// Accounts means that it records its own pauses and cuts. Older records do not.
+	Accounts bool
+	lapses   []lapse
 	givenUp  map[uint64][]span // by the holder's instance
 	instance uint64            // its present one
 	// served has when each of its instances last did work, which shows that it had its lease until then.
@@ -122,6 +126,10 @@ func (p *Process) Record(e record.Event) {
 	switch e.Kind {
 	case record.Claimed:
 		c.claims[e.Name], p.instance = append(c.claims[e.Name], claim{e.Epoch, e.At, e.Until, p, e.Value}), e.Value
+		c.instances[e.Value] = p
+		return
+	case record.Account:
+		p.noteLapse(&e)
 		return
 	case record.Leaving:
 		p.left = min(p.left, e.At)

@@ -32,6 +32,8 @@ type header struct {
 	RawClock bool `json:"raw_clock,omitempty"`
 	// Verdicts means that the node writes [record.GaveUp].
 	Verdicts bool `json:"verdicts,omitempty"`
+	// Accounts means that it writes [record.Account].
+	Accounts bool `json:"accounts,omitempty"`
 }
 
 // File is a [Recorder] that writes one node's events to a file. It is safe for concurrent use.
@@ -60,7 +62,7 @@ func Create(dir string) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("audit record: %w", err)
 	}
-	head := header{Format: format, Machine: machine, PID: os.Getpid(), RawClock: true, Verdicts: true}
+	head := header{Format: format, Machine: machine, PID: os.Getpid(), RawClock: true, Verdicts: true, Accounts: true}
 	head.Clock, head.Wall = readTogether(clock.Now, time.Now)
 	line, _ := json.Marshal(head) // plain fields cannot fail
 	line = append(line, '\n')

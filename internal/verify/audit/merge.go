@@ -117,7 +117,7 @@ func (q *streams) open(c *Checker, path string) error {
 	s := &stream{reader: r, at: clock.Time(r.Wall.UnixNano())}
 	s.offset = s.at - r.Clock
 	s.process = c.Process(q.shareClock(s), r.PID)
-	s.process.Verdicts = r.Verdicts
+	s.process.Verdicts, s.process.Accounts = r.Verdicts, r.Accounts
 	*q = append(*q, s)
 	return nil
 }

@@ -15,24 +15,19 @@ type Options struct {
 	Faults []Fault
 	// AllFaults means that there were no others. A step may then start again only if one of them explains it.
 	AllFaults bool
+	// Accounts is for when there may have been others. A loss must then be explained by its holder's own record, or by a fault.
+	Accounts bool
 	// Permit is the shortest pause or cut of a holder that may cost it its work.
 	Permit time.Duration
-	// Waived are rules that a simulation is spared. No record of real processes is spared any.
+	// Waived are rules that a scripted simulation is spared. No record of real processes is spared any.
 	Waived Rules
 }
 
 // Rules is a set of the checker's rules.
 type Rules uint8
 
-// The rules that can be waived.
-const (
-	// HealedFaults: a fault excuses no step that began after it was over.
-	HealedFaults Rules = 1 << iota
-	// ReachedHolders: a cut of under 3 s excuses nothing if the holder worked for others all through it.
-	ReachedHolders
-	// FreshStarts: a request that is sent again with no cursor repeats no step either.
-	FreshStarts
-)
+// FreshStarts is the rule that a request which is sent again with no cursor repeats no step either.
+const FreshStarts Rules = 1
 
 func (c *Checker) applies(rule Rules) bool { return c.options.Waived&rule == 0 }
 
@@ -51,6 +46,9 @@ type Fault struct {
 	Beside bool `json:"-"`
 	// Lingers says that a cut breaks or stalls connections, so that it can outlast a permit however short it is.
 	Lingers bool `json:"-"`
+	// NoCarrier says that other stages could not carry the link either. Its gateway then gives a holder up though it works for
+	// another, which is the known issue stage-of-other-gateway-redoes-step.
+	NoCarrier bool `json:"-"`
 	// Fenced narrows a cut to the lapse of a lease. That follows from other faults, and so excuses no wait.
 	Fenced bool `json:"-"`
 	// Covered says that the 5 s promise applies: a stage was lost, and a healthy peer was left.

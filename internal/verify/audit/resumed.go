@@ -34,8 +34,11 @@ type remains struct {
 	settled bool
 	// requeuedFrom is the generation whose preemption it follows, or 0.
 	requeuedFrom uint64
-	batch        bool
-	bindings     []relic
+	// discarded means that its owner dropped all its state, as one stage had differed from what another had kept.
+	discarded bool
+	histories int // see [generation.histories]
+	batch     bool
+	bindings  []relic
 }
 
 // linger is how long the remains are kept.
@@ -55,7 +58,8 @@ type relic struct {
 	began, freed moment
 	dropped      clock.Time
 	// ended is the earliest time from which its holder may have counted resultsTime.
-	ended clock.Time
+	ended    clock.Time
+	workedAt clock.Time // see lastWork
 	// It was its stage's current binding from crowned until replaced.
 	crowned, replaced clock.Time
 	stepped           int32
@@ -93,10 +97,12 @@ func (c *Checker) remainsOf(g *generation) *remains {
 	r := &remains{id: g.id, began: g.began, last: g.last, brought: g.brought, hungUp: g.ended != never && (g.ending == record.Cancelled || g.ending == record.Completed)}
 	r.batch, r.leftResults = g.batch, g.leftResults || g.ended == never
 	r.settled = g.ended != never && g.ending == record.Completed && len(c.completions[g.completion]) < 2
+	r.histories = g.histories()
 	r.ended, r.streamed = g.ended, len(g.tokens) > 0
 	if g.owner != nil {
 		r.ended = min(r.ended, g.owner.end)
 	}
+	r.discarded = r.hungUp && !g.leftResults && slices.ContainsFunc(g.bindings, func(b *binding) bool { return b.cause == record.CallFailed && b.lost == g.ended })
 	if g.requeued {
 		r.requeuedFrom = g.earlier
 	}
@@ -118,7 +124,7 @@ func (c *Checker) remainsOf(g *generation) *remains {
 		undelivered := max(unread, r.accepted)
 		r.bindings = append(r.bindings, relic{
 			lostForNothing: c.lostForNothing(g, b, undelivered), unread: unread,
-			ended: min(r.ended, b.dropped, b.replaced(), b.lastWork()), crowned: b.current, replaced: b.replaced(),
+			ended: min(r.ended, b.dropped, b.replaced(), b.lastWork()), workedAt: b.lastWork(), crowned: b.current, replaced: b.replaced(),
 			stage: b.stage, number: b.number, instance: b.instance, reigned: b.current != never && b.after == nil && b.lost == never,
 			began: began, freed: b.wasFreed, stepped: b.stepped(), failed: c.failed(g, b, undelivered), heir: b.heir, spoiled: b.spoiled,
 			dropped: b.dropped, forsaken: g.forsaken(b), resume: int32(b.resume), produced: b.reach(record.Produced, never), handedOver: b.after != nil && b.lost == never,
@@ -336,6 +342,7 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 		}
 		t.checkLosses(b, earlier, counted, end)
 		switch {
+		case slices.ContainsFunc(selves, func(r *remains) bool { return r.discarded && r.began >= earlier.began }): // any of it may be wrong
 		case t.legacyOf(earlier, b).kept > from:
 			t.fail(StepOnce, "%v stepped position %d again, though its holder had the result from before the resume", b, from)
 		case afterLoss: // it may have had nowhere else to go

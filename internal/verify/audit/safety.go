@@ -38,6 +38,7 @@ func (t *trial) run() {
 		t.checkRedone(b)
 	}
 	t.checkResume()
+	t.checkGuests()
 	t.checkHistory()
 	t.checkEnding()
 	t.checkWaits()

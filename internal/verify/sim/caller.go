@@ -67,6 +67,9 @@ func (c *caller) connect() {
 		c.tryAnother()
 		return
 	}
+	if c.request.Earlier.Generation == 0 { // with no cursor, it begins another completion
+		c.request.Tag[0] += 1 << 32
+	}
 	c.attempt = &attempt{caller: c, front: f}
 	f.accept(c.attempt)
 	if p.dead || p.paused {

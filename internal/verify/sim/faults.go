@@ -53,7 +53,8 @@ func (w *world) reportPartition(c *cut) {
 		}
 		if since := w.partedSince(c, p); c.resets || w.now-since >= w.permit {
 			beside := !slices.ContainsFunc(w.processes, func(q *process) bool { return q.owner != nil && parted(q) })
-			w.checker.AddFault(audit.Fault{PID: p.pid, At: time.Unix(0, int64(since)), Until: time.Unix(0, int64(w.now)), Cut: true, Lingers: c.resets, Beside: beside})
+			hidden := c.total || slices.ContainsFunc(w.processes, func(q *process) bool { return q.holder != nil && parted(q) })
+			w.reportFault(p, since, w.now, audit.Fault{Cut: true, Lingers: c.resets, Beside: beside, NoCarrier: hidden})
 		}
 	}
 }
@@ -109,6 +110,7 @@ func (w *world) replace(old *process) {
 func (w *world) crash(p *process, at point, silent, covered bool) (undo func()) {
 	p.stop(at, func() {
 		p.die(silent)
+		w.reportLostDeposits(p)
 		w.report(p, w.now, covered)
 	})
 	return func() {

@@ -54,3 +54,12 @@ func (w *world) reportLapses() {
 		}
 	}
 }
+
+// reportLostDeposits is for a process that dies. If it is a gateway, it may have had all that a halted stage had left.
+func (w *world) reportLostDeposits(gateway *process) {
+	for _, p := range w.processes {
+		if gateway.owner != nil && p.retired && p.timedOutAt != 0 && (!p.dead || w.now-p.diedAt < resultsLimit) {
+			w.reportFault(p, w.now-resultsLimit, w.now, audit.Fault{})
+		}
+	}
+}

@@ -116,19 +116,17 @@ func TestAResumeRedoesNoStepIfTheHeirHaltsToo(t *testing.T) {
 	s.expect(redone == 0, "measured: %d steps ran again", redone)
 }
 
-// The stage leaves 5 s after the gateway has its last token, which the client never gets.
-func TestKnownALateResumeRedoesAStepOfAStageThatHaltedWithNoPeer(t *testing.T) {
+// Witnesses are stages, so the other gateway's word is never asked for.
+func TestKnownAStageThatOnlyAnotherGatewayReachesLosesItsStepInFlight(t *testing.T) {
 	t.Parallel()
-	s := newScript(t, oneStage, replicas(1))
-	c := s.streaming(20)
-	leaving := s.at(c, 0)
-	s.next(record.Stepped, 0)
-	c.hangUp(6 * time.Second)
-	leaving.drainWithin(time.Millisecond)
-	s.expect(s.runUntil(6*time.Second, func() bool { return leaving.dead }), "the stage has not left")
-	s.runFor(time.Second)
-	s.join(1)
-	s.runFor(time.Second)
-	c.connect()
-	known.Fails(t, "halt-and-late-resume-redo-step", atMost("steps that ran again", s.finish().RedoneSteps, 0))
+	stepsAgain := func(cut time.Duration) int {
+		s := newScript(t, oneStage, twoGateways)
+		c := s.streaming(20)
+		stage, other := s.next(record.Stepped, 0).by, s.gatewayBesides(c.stream.gateway)
+		s.after(cut, s.part(stage, slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { return p == stage || p == other })))
+		s.awaitRightAnswer(c)
+		return s.stepsAgain()
+	}
+	expectNil(t, atMost("steps that ran again after a brief cut", stepsAgain(50*time.Millisecond), 0))
+	known.Fails(t, "stage-of-other-gateway-redoes-step", atMost("steps that ran again", stepsAgain(time.Second), 0))
 }

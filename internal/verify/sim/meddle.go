@@ -7,6 +7,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/steer"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -36,8 +37,28 @@ func meddle(w *world, _ *process) (stop func()) {
 	}
 	w.after(w.upTo(gap), next)
 	w.meddling, w.randomJobs = true, oneOf(w.random, 0, 0.2, 1)
-	// It may take work from any stage, as a cut would.
-	return w.cutting(anyStage, func() { left, w.meddling, w.randomJobs = 0, false, 0 })
+	since := w.now
+	return func() {
+		left, w.meddling, w.randomJobs = 0, false, 0
+		for _, p := range w.stagesWhere(anyStage) { // it may delay any stream
+			w.reportFault(p, since, w.now, audit.Fault{Cut: true, Beside: true})
+		}
+	}
+}
+
+// giveUp reports that a whim takes a holder's work. That is a fault of that holder alone, until its permit is over.
+func (m *whim) giveUp() *owner.Peer {
+	for _, p := range m.stagesWhere(func(p *process) bool { return p.links.Instance() == m.peer.Address.Instance }) {
+		m.reportFault(p, m.world.now, m.world.now+max(m.peer.PermitEnd()-m.now, 0)+m.permit, audit.Fault{Lingers: true})
+	}
+	return m.peer
+}
+
+func (w *world) reportFault(p *process, from, until clock.Time, f audit.Fault) {
+	if w.allFaults {
+		f.PID, f.At, f.Until = p.pid, time.Unix(0, int64(from)), time.Unix(0, int64(until))
+		w.checker.AddFault(f)
+	}
 }
 
 // whim is the arguments of a verb.
@@ -129,10 +150,10 @@ var (
 		{"CallOff", func(m *whim) { m.gateway.CallOff(m.generation, m.now) }},
 		{"Detour", func(m *whim) { m.gateway.Detour(m.generation, m.stage, m.now) }},
 		{"Announce", func(m *whim) { m.gateway.Announce(m.someCopy(), m.now) }},
-		{"Revoke", func(m *whim) { m.gateway.Revoke(m.peer, meddled) }},
+		{"Revoke", func(m *whim) { m.gateway.Revoke(m.giveUp(), meddled) }},
 		{"Reinstate", func(m *whim) { m.gateway.Reinstate(m.peer, m.now) }},
 		{"Withhold", func(m *whim) { m.gateway.Withhold(m.chance(0.5)) }},
-		{"Forget", func(m *whim) { m.gateway.Forget(m.peer, meddled) }},
+		{"Forget", func(m *whim) { m.gateway.Forget(m.giveUp(), meddled) }},
 		{"Poll", func(m *whim) { m.gateway.Poll(m.peer, m.now) }},
 		{"SendCache", func(m *whim) {
 			m.gateway.Advise(m.peer, &wire.SendCache{To: oneOf(m.random, m.gateway.Peers()...).Address}, m.now)

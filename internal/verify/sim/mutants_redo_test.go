@@ -5,8 +5,20 @@ var redoMutants = []policyMutant{
 	{"flush before a halting stage leaves", "TestTimedOutDrainsWithNoPeerWasteNoOutput", []patch{
 		{"gateway/owner/halt.go", " && b.generation.in.Cursor >= b.final", ""},
 	}},
-	{"a halt's wait for a resume", "TestAHaltWithNoPeerKeepsResultsForAResume", []patch{
-		{"stage/holder/halt.go", " || now < b.haltsUntil", ""},
+	{"a halt's wait for a resume", "TestAHaltStaysForResultsThatAreTooLargeToLeave", []patch{
+		{"stage/holder/halt.go", "return now < b.haltsUntil", "return false"},
+	}},
+	{"deposits for the next holder", "TestResultsOutliveTheOnlyReplica", []patch{
+		{"gateway/owner/halt.go", "o.passDeposits(p, now)", ""},
+	}},
+	{"deposits go with a resume", "TestAResumeTakesDepositedResultsAlong", []patch{
+		{"gateway/owner/binding.go", "o.giveDeposits(g, p, m.Limit, now)", ""},
+	}},
+	{"a search waits for the shelf", "TestAFloodOfHangUpsGoesToTheDiskOrIsRefused", []patch{
+		{"gateway/steer/search.go", "pending.again = true", ""},
+	}},
+	{"a stream that starts again searches", "TestAStreamThatStartsAgainFindsItsResults", []patch{
+		{"gateway/owner/owner.go", "g.seekAgain()", ""},
 	}},
 	{"use of a halting stage's outputs before its heir takes over", "TestAStageUsesWhatItHasTakenBeforeItHandsBack", []patch{
 		{"stage/holder/reading.go", "b.settled() < m.At", "b.in.Cursor < m.At"},
@@ -28,9 +40,6 @@ var redoMutants = []policyMutant{
 	}},
 	{"a search has silence judged", "TestASearchForMovedStateHasASilentHolderJudged", []patch{
 		{"gateway/health/sought.go", "return h.sought || ", "return "},
-	}},
-	{"results outlast a gateway's cut", "TestTheResultsOfAStreamThatWasSentAwayOutlastAnOutageOfAllGateways", []patch{
-		{"gateway/owner/generation.go", " || ending == record.Failed", ""},
 	}},
 	{"jurors from other cells", "TestAStageOfASmallCellOutlastsTheDirectoryAndAGateway", []patch{
 		{"gateway/steer/introductions.go", "s.introduceJurors(used, now)", ""},

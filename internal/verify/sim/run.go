@@ -126,7 +126,6 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 		s.eventLimit = maxEvents * max(s.replicas/3, 1) * int(crawlLimit/runLimit)
 	}
 	s.allFaults, s.oneFault = true, m.stagesOnly && m.maxFaults == 1
-	s.waived = brokenRules
 	w := newWorld(s, random, trace)
 	w.say("%s: %+v", m.name, s)
 	defer func() {

@@ -96,19 +96,18 @@ func TestAResumeThatHasLostAStageWaitsAsLongAsAnyStream(t *testing.T) {
 // The gateways come back for long enough to send their clients away, and are then cut off again.
 func TestTheResultsOfAStreamThatWasSentAwayOutlastAnOutageOfAllGateways(t *testing.T) {
 	t.Parallel()
-	s := newScript(t, twoGateways)
+	s := newScript(t, twoGateways, replicas(1), smallStages(true))
 	c := s.streaming(20)
 	first := c.stream
-	s.next(record.Stepped, 2)
+	s.next(record.Stepped, 1)
 	c.stream = nil
 	heal := s.part(first.gateway, s.stagesWhere(anyStage))
 	s.await("its end", func() bool { return first.ended })
 	heal()
-	s.runFor(12 * time.Second)
-	reserved := s.pick(func(p *process) bool { return p.holder != nil && p.holder.ResultBytes() > 0 })
-	s.expect(reserved != nil, "measured: other work could take the results' memory")
+	s.runFor(6 * time.Second)
+	s.crowdOut()
 	c.connect()
-	s.expectNoStepAgain(c, "after 12 s")
+	s.expectNoRepeatFor(c, "after 12 s")
 }
 
 func TestStateThatALongCallHasKeptPastItsTimeIsFreedWithThatCall(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/audit"
 )
 
 // These tests have several streams of one completion meet at a stage.
@@ -123,7 +124,7 @@ func twoStreams(s *script) *client {
 }
 
 func TestAResumeLooksPastWhatAnOlderStreamHasLeft(t *testing.T) {
-	s := newScript(t, replicas(2))
+	s := newScript(t, replicas(2), func(s *setup) { s.waived = audit.FreshStarts }) // which is how it gets two streams
 	c := twoStreams(s)
 	want := len(c.request.Prompt) + len(c.request.Seen) - 1
 	c.connect()

@@ -133,7 +133,7 @@ func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
 	s.lease = cmp.Or(s.lease, directory.DefaultLease)
 	s.eventLimit = cmp.Or(s.eventLimit, maxEvents*max(s.replicas/3, 1))
 	w := &world{
-		setup: s, random: random, trace: trace, byAddress: map[string]*process{}, checker: audit.NewChecker(audit.Options{AllFaults: s.allFaults, Permit: s.permit, Waived: s.waived | unmodelledRules}),
+		setup: s, random: random, trace: trace, byAddress: map[string]*process{}, checker: audit.NewChecker(audit.Options{AllFaults: s.allFaults, Permit: s.permit, Waived: s.waived}),
 		spec: model.Spec{
 			Name: "m", Stages: s.stages, MaxPositions: cmp.Or(s.maxPositions, 1<<12), Vocabulary: vocabulary,
 			ActivationBytes: max(s.activationBytes, wordBytes) + s.padding, StateBytes: max(s.stateBytes, wordBytes) + s.padding,

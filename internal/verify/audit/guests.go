@@ -1,0 +1,59 @@
+package audit
+
+import (
+	"slices"
+
+	"fernhollow.example/baton/internal/jury"
+	"fernhollow.example/baton/internal/record"
+)
+
+// checkGuests: a result belongs to the epoch in which it was computed, though a guest sends it under another name.
+func (t *trial) checkGuests() {
+	for i, o := range t.origins {
+		name := jury.RealName(o.name)
+		if name == o.name || o.source == nil || o.source.holder == nil {
+			continue
+		}
+		old, visit := t.lastClaims(o, name)
+		if old.process == nil {
+			continue
+		}
+		newer, computed := t.successor(name, old.epoch), t.computedBefore(o.source, visit)
+		for _, b := range t.bindings {
+			stale := func(e entry) bool {
+				return e.kind == record.Accepted && int(e.origin) == i && e.from < computed && e.at-t.slack(b.holder, newer.process) > newer.until
+			}
+			if at := slices.IndexFunc(b.entries, stale); at >= 0 {
+				t.fail(NoOldEpoch, "%v took %v, which %s had computed under epoch %v, after epoch %v was granted", b, b.entries[at].span(), name, old.epoch, newer.epoch)
+			}
+		}
+	}
+}
+
+// lastClaims returns a guest's last claim of its real name before it became one, and the claim by which it did.
+func (t *trial) lastClaims(o origin, name string) (old, visit claim) {
+	for _, cl := range t.claims[o.name] {
+		if cl.process == o.source.holder && cl.epoch == o.epoch && visit.process == nil {
+			visit = cl
+		}
+	}
+	for _, cl := range t.claims[name] {
+		if cl.process == visit.process && cl.instance == visit.instance && cl.until <= visit.until {
+			old = cl
+		}
+	}
+	return old, visit
+}
+
+// computedBefore is the end of the steps that a binding, or one that it took over, had run before its process made a claim.
+func (t *trial) computedBefore(b *binding, cl claim) int32 {
+	end := b.reach(record.Stepped, cl.from)
+	for _, earlier := range t.earlierSelves() {
+		for _, old := range earlier.bindings {
+			if old.heir == b.number && old.began.process == cl.process && old.workedAt < cl.from {
+				end = max(end, old.stepped)
+			}
+		}
+	}
+	return end
+}

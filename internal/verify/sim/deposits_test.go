@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/verify/known"
+)
+
+// These tests are of one rule: a stage that leaves with no peer leaves its results with the gateways.
+
+// The gateway has the stage's last token, which the client never gets.
+func TestALateResumeRedoesNoStepOfAStageThatHaltedWithNoPeer(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, oneStage, replicas(1))
+	c := s.streaming(20)
+	leaving := s.at(c, 0)
+	s.next(record.Stepped, 0)
+	c.hangUp(6 * time.Second)
+	leaving.drainWithin(time.Millisecond)
+	s.expect(s.runUntil(6*time.Second, func() bool { return leaving.dead }), "the stage has not left")
+	s.runFor(7 * time.Second)
+	s.join(1)
+	s.runFor(time.Second)
+	c.connect()
+	expectNil(t, atMost("steps that ran again", s.finish().RedoneSteps, 0))
+}
+
+func TestResultsOutliveTheOnlyReplica(t *testing.T) {
+	t.Parallel()
+	shapes := map[string]func(*setup){"exact": func(*setup) {}, "large logs": wideActivations, "inexact": func(s *setup) { inexact(s); s.notes = true }}
+	for name, leave := range leftStreams {
+		for shape, change := range shapes {
+			for _, newGateways := range []bool{false, true} {
+				s := newScript(t, twoGateways, replicas(1), change)
+				c := leave(s)
+				s.runFor(time.Second)
+				timeOut(s.stagesWhere(anyStage))
+				s.await("their exits", func() bool { return len(s.stagesWhere(func(p *process) bool { return !p.dead })) == 0 })
+				s.runFor(6 * time.Second)
+				s.join(1)
+				s.runFor(time.Second)
+				for _, p := range s.processes {
+					if newGateways && p.owner != nil && !p.dead {
+						s.crash(p, betweenTurns, false, false)()
+					}
+				}
+				s.runFor(3 * time.Second)
+				c.connect()
+				s.expectNoRepeat(c, fmt.Sprintf("%s, %s, with new gateways: %v", name, shape, newGateways))
+			}
+		}
+	}
+}
+
+func TestTheResultsOfAFinishedStreamOutliveTheDrainOfTheOnlyReplica(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, oneStage, replicas(1))
+	c := finishUnheard(s)
+	leaving := s.firstStage()
+	leaving.drain()
+	s.await("its exit", func() bool { return leaving.dead })
+	s.join(1)
+	s.runFor(time.Second)
+	c.connect()
+	s.expectNoRepeat(c, "after the drain")
+}
+
+// The first successor has the results, and is killed.
+func TestAResumeTakesDepositedResultsAlong(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, oneStage, replicas(1))
+	c := finishUnheard(s)
+	timeOut(s.stagesWhere(anyStage))
+	for replica := 1; replica <= 2; replica++ {
+		s.runFor(6 * time.Second)
+		s.forStages(func(p *process) {
+			if !p.dead {
+				s.kill(p)
+			}
+		})
+		s.join(replica)
+	}
+	s.runFor(time.Second)
+	c.connect()
+	s.expectNoRepeat(c, "at the second successor")
+}
+
+// A stay of 5 s for the stream's resume, and then its successor's hung call, would take the wait past the limit.
+func TestAHaltAndAHungCallStallNoStream(t *testing.T) {
+	t.Parallel()
+	for _, resumable := range []bool{false, true} {
+		s := newScript(t, replicas(1))
+		c := s.newClient(0, 20, 200)
+		c.request.Resumable = resumable
+		s.awaitTokens(c, 5)
+		leaving := s.next(record.Stepped, 1).by
+		leaving.drainWithin(time.Millisecond)
+		s.await("its exit", func() bool { return leaving.dead })
+		s.rival(leaving).engine.hangsNext = true
+		s.awaitClients()
+		s.expect(len(s.hangs) == 1 && len(s.problems) == 0, "%d calls hung: %q", len(s.hangs), s.problems)
+		s.expect(c.err == nil, "measured: it ended with %v", c.err)
+	}
+}
+
+// stepsAgainAfterAHaltInAPrompt has a client hang up while the first stage is far ahead of the second, with outputs of 8 KiB.
+func stepsAgainAfterAHaltInAPrompt(t *testing.T, prompt int, away time.Duration) int {
+	t.Helper()
+	s := newScript(t, replicas(1), func(s *setup) { s.stages, s.activationBytes, s.cost = 2, 8<<10, 100*time.Microsecond })
+	c := s.send(0, owner.Request{Prompt: randomPrompt(s.random, prompt), MaxTokens: 5, Resumable: true})
+	first := s.firstStage()
+	s.await("the prompt's end", func() bool { return s.furthest(record.Produced, first) == prompt })
+	c.request.Earlier, c.request.Resumed = c.stream.where, true // as the cursor of its start says
+	c.hangUp(0)
+	first.drainWithin(time.Millisecond)
+	s.runFor(away)
+	s.join(1)
+	s.runFor(time.Second)
+	c.connect()
+	s.awaitClients()
+	s.expect(c.err == nil && len(s.problems) == 0, "it ended with %v: %q", c.err, s.problems)
+	return s.stepsAgainSince(0)
+}
+
+// longContext returns a stream whose checksums alone are too large to leave with a gateway.
+func longContext(t *testing.T, stages int) (*script, *client) {
+	t.Helper()
+	const positions = 270_000
+	s := newScript(t, replicas(1), func(s *setup) { s.stages, s.cost, s.maxPositions = stages, time.Microsecond, 2*positions })
+	return s, s.streaming(positions)
+}
+
+func TestAHaltStaysForResultsThatAreTooLargeToLeave(t *testing.T) {
+	t.Parallel()
+	s, c := longContext(t, 1)
+	s.next(record.Stepped, 0)
+	c.hangUp(time.Second)
+	timeOut(s.stagesWhere(anyStage))
+	s.runFor(3 * time.Second)
+	s.join(1)
+	s.runFor(time.Second)
+	c.connect()
+	s.expectNoRepeat(c, "a long context")
+	expectNil(t, atMost("steps that ran again", stepsAgainAfterAHaltInAPrompt(t, 600, 2*time.Second), 0))
+}
+
+func TestKnownAHaltWithNoPeerLosesLargeResults(t *testing.T) {
+	t.Parallel()
+	expectNil(t, atMost("steps of a short prompt that ran again", stepsAgainAfterAHaltInAPrompt(t, 100, 7*time.Second), 0))
+	known.Fails(t, "halt-loses-large-results", atMost("steps that ran again", stepsAgainAfterAHaltInAPrompt(t, 600, 7*time.Second), 0))
+}
