@@ -85,7 +85,7 @@ func (c *cordonCommand) cordon(ctx context.Context, target *target, census contr
 }
 
 func checkCordon(report status.Report, census control.Census, place control.Place, controls control.Controls) error {
-	if len(report.At(place))+len(census.There)+len(census.Expected) == 0 {
+	if len(report.At(place))+len(census.There)+len(census.Expected)+len(census.Vanished) == 0 {
 		return fmt.Errorf("%w; --force cordons it anyway", unknownPlace(report, place))
 	}
 	if last := report.WithoutPeers(census.Unheard, place).LastAt(place, controls); len(last) > 0 {

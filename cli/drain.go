@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
@@ -43,10 +44,10 @@ func (c *drainCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if _, err := c.checkPeers(ctx, target); err != nil { // one may have died during the wait
+	if census, err = c.checkPeers(ctx, target); err != nil { // one may have died during the wait
 		return fmt.Errorf("%s stays cordoned, and nothing there was ended: %w", c.place(), err)
 	}
-	if err := drainAll(ctx, target, processes, stdout); err != nil {
+	if err := drainAll(ctx, target, newest(processes, census.There), stdout); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(stdout, "%s is drained, and stays cordoned until \"baton uncordon --%s\"\n", c.place(), c.place())
@@ -67,6 +68,13 @@ func (c *drainCommand) checkPeers(ctx context.Context, target *target) (control.
 		return census, errLast(c.place(), last[0])
 	}
 	return census, nil
+}
+
+// newest returns the last process that was seen at each address. One that wakes from a pause becomes a new instance.
+func newest(earlier, later []directory.Record) []directory.Record {
+	return append(slices.DeleteFunc(earlier, func(old directory.Record) bool {
+		return slices.ContainsFunc(later, func(process directory.Record) bool { return process.Address == old.Address })
+	}), later...)
 }
 
 // drainAll ends processes side by side.

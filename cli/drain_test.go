@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/memory"
 	"fernhollow.example/baton/internal/operate/control"
@@ -41,6 +42,11 @@ func TestAListedPeerThatDoesNotAnswerIsNoReplica(t *testing.T) {
 	}
 }
 
+func TestAHostThatHasVanishedIsNotCalledEmpty(t *testing.T) {
+	census := control.Census{Vanished: []directory.Record{{Name: "gateway/0"}}}
+	must(t, checkCordon(status.Report{}, census, control.Place{Host: "a"}, control.Controls{}))
+}
+
 // onLine is a command's output. It acts when a line with some text is written.
 type onLine struct {
 	text string
@@ -69,4 +75,28 @@ func TestAHostsDrainEndsNothingIfThePeerDiesDuringItsWait(t *testing.T) {
 	if _, err := f.client().Lookup(t.Context(), last.Name()); err != nil {
 		t.Errorf("the last replica has gone: %v", err)
 	}
+}
+
+// So does one that wakes from a pause: it answers as it was, and then becomes a new instance.
+func TestAHostsDrainEndsAProcessThatHasStartedAnewDuringItsWait(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	first, peer := f.startStage(f.on("a")), f.startStage(f.on("b"))
+	gateway := f.startGateway(f.on("c"))
+	eventually(t, "the stages serve", func() bool { return gateway.Ready() == nil && first.Ready() == nil && peer.Ready() == nil })
+	record, err := f.client().Lookup(t.Context(), first.Name())
+	must(t, err)
+
+	var second *baton.Stage
+	startAnew := func() {
+		first.Close()
+		node := f.on("a")
+		node.Listen = record.Address
+		second = f.startStage(node)
+	}
+	var complaint strings.Builder
+	if code := run(t.Context(), []string{"drain", "--host", "a", "--directory", f.address}, onLine{"has no work", startAnew}, &complaint); code != 0 {
+		t.Fatalf("the command exits %d, and says %q", code, &complaint)
+	}
+	must(t, second.Wait())
 }

@@ -74,6 +74,8 @@ type Census struct {
 	Unheard []directory.Record
 	// Expected are the processes at the place that were asked, and are not known to have ended.
 	Expected []directory.Record
+	// Vanished are the gateways at the place that are silent since their whole machine cannot be reached.
+	Vanished []directory.Record
 
 	question Question
 	via      transport.Transport
@@ -183,6 +185,7 @@ func (c *Census) doubt(vanished []reply) {
 			return theirs.Host == info.Host
 		})
 		if info.Role == roster.Gateway && !hostAnswers && !c.question.VanishedAreOff {
+			c.Vanished = append(c.Vanished, r.from)
 			c.Silent = append(c.Silent, fmt.Errorf("host %s may only be paused or cut off; if it is off, add --force: %w", info.Host, r.err))
 		}
 	}

@@ -100,6 +100,9 @@ func TestAProcessWhoseLeaseRanOutBeforeTheCommandCountsUnlessItHasEnded(t *testi
 			if must(t, err); census.Done() != c.isOut {
 				t.Errorf("done is %t, and silent are %v", census.Done(), census.Silent)
 			}
+			if found := len(census.Expected)+len(census.Vanished) > 0; !found && !c.isOut {
+				t.Error("the host passes for empty")
+			}
 		})
 	}
 }
