@@ -87,6 +87,7 @@ func (f *Fleet) Recount(now clock.Time) { f.recount(0, now) }
 // AdmitsBehind returns the refusal that a request would get at a holder once some room has gone to others, or nil.
 func (f *Fleet) AdmitsBehind(ahead *wire.Room, h *Holder, request *Request, now clock.Time) *OverloadedError {
 	f.recount(recountEvery, now)
+	f.decisions++
 	stage := &f.headroom[h.Stage]
 	defer func(report wire.Report, before headroom) { h.Report, *stage = report, before }(h.Report, *stage)
 	if pool := f.crowdedPool(h); pool != nil {

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/health"
@@ -27,6 +28,33 @@ type corePool struct {
 	usualShare float64
 	measured   int
 	claimed    time.Duration // see AdmitsBehind
+
+	// These are as of one of Fleet.decisions. A search asks of every holder, and must not go through the pool for each.
+	decision  uint64
+	backlogs  []time.Duration // the CPU time of each that has one, in ascending order
+	sums      []time.Duration // of the first so many
+	measuring []*Holder
+}
+
+// weighPool brings those up to date.
+func (f *Fleet) weighPool(p *corePool, now clock.Time) {
+	if p.decision == f.decisions {
+		return
+	}
+	p.decision, p.backlogs, p.measuring = f.decisions, p.backlogs[:0], p.measuring[:0]
+	for _, h := range p.holders {
+		switch {
+		case Measuring(h):
+			p.measuring = append(p.measuring, h)
+		case h.Report.Backlog > 0:
+			p.backlogs = append(p.backlogs, f.cpuFor(p, h, drained(h, h.Report.Backlog, now), 0))
+		}
+	}
+	slices.Sort(p.backlogs)
+	p.sums = append(p.sums[:0], 0)
+	for i, backlog := range p.backlogs {
+		p.sums = append(p.sums, p.sums[i]+backlog)
+	}
 }
 
 func (f *Fleet) countPools() {
@@ -84,13 +112,11 @@ func (f *Fleet) waitForCores(h *Holder, positions int, now clock.Time) (wait tim
 	own := f.likelyTime(h, positions)
 	needed := f.cpuFor(pool, h, drained(h, h.Report.Waits[wire.PromptSize(own)], now), positions)
 	total := min(pool.claimed, needed*time.Duration(len(pool.holders)))
-	for _, other := range pool.holders {
-		switch {
-		case Measuring(other):
-			total, guessed = total+min(f.cpuFor(pool, other, 0, Live(other)*positions), needed), true
-		case other.Report.Backlog > 0:
-			total += min(f.cpuFor(pool, other, drained(other, other.Report.Backlog, now), 0), needed)
-		}
+	f.weighPool(pool, now)
+	shorter, _ := slices.BinarySearch(pool.backlogs, needed)
+	total += pool.sums[shorter] + needed*time.Duration(len(pool.backlogs)-shorter)
+	for _, other := range pool.measuring {
+		total, guessed = total+min(f.cpuFor(pool, other, 0, Live(other)*positions), needed), true
 	}
 	return total/time.Duration(h.Report.Cores) - cmp.Or(RebuildTime(h, positions), own), guessed
 }

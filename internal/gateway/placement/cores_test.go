@@ -2,6 +2,7 @@ package placement_test
 
 import (
 	"testing"
+	"time"
 
 	"fernhollow.example/baton/internal/gateway/placement"
 )
@@ -38,6 +39,21 @@ func TestABurstIsAdmittedAsFarAsTheCoresCanServeIt(t *testing.T) {
 		}
 		if accepted < c.least || accepted > c.most {
 			t.Errorf("with %s, %d were accepted, want %d to %d", name, accepted, c.least, c.most)
+		}
+	}
+}
+
+// Every holder is asked in turn, and refuses for its cores.
+func BenchmarkARefusalOnSharedCores(b *testing.B) {
+	fleet, holders := newFleet(200, 0, 1, oneHost)
+	for _, h := range holders {
+		h.Report.Cores, h.Report.CPU.EnginePercent, h.Report.Backlog = 3, 100, time.Second
+		run(h, 1)
+	}
+	request, route := placement.Request{Known: 5000, Expected: 5010, Positions: 5010}, make([]*placement.Holder, stages)
+	for b.Loop() {
+		if _, err := fleet.Route(route, &request, now); err == nil {
+			b.Fatal("it was accepted")
 		}
 	}
 }

@@ -97,6 +97,7 @@ type Fleet struct {
 	headroom  []headroom            // by stage, as of countedAt
 	costs     []costs               // likewise
 	pools     map[coreSet]*corePool // likewise as of then
+	decisions uint64                // counts the times that a request was judged
 	counted   bool
 	countedAt clock.Time
 

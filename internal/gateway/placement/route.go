@@ -260,6 +260,7 @@ func (f *Fleet) Route(route []*Holder, request *Request, now clock.Time) (*Repli
 		return nil, fmt.Errorf("%w of any stage", ErrNoLiveStage)
 	}
 	f.recount(recountEvery, now)
+	f.decisions++
 	search := routing{f, request, now, map[lack]*Holder{}}
 	home, score, refusal := search.bestHome()
 	if refusal != nil {
