@@ -15,6 +15,7 @@
 | Tried | Result |
 | --- | --- |
 | Counting only the time that an engine had a core | That fell to a tenth on crowded cores. 49 were accepted, and waited up to 27 s |
+| Adding up the machine's backlogs for each holder that is asked | A refusal among 400 stages took 1.6 ms. With 200 on three cores, that starved the gateways, and first tokens took over 15 s in three runs of three. They are now added once for each request, which takes 0.15 ms (`BenchmarkARefusalOnSharedCores`) |
 | The same limit for long prompts as for short ones | Two of six long prompts got in, where nothing else was late |
 | Sending the first core in every report, also when it is 0 | That one byte alone took a run of `TestCopiesLeaveTheCableToTokens` from 62 to 136 ms, over its limit. Of 60 seeds, three were over it with the byte and none without, at the same median. That tail was not traced |
 
