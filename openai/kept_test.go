@@ -7,33 +7,44 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"fernhollow.example/baton/model"
+	"fernhollow.example/baton/model/fake"
 )
 
 // withRoom returns a function that reports whether a gateway with so many bytes for what requests keep accepts
-// a stream. No stream gets a token before the test ends.
+// a stream. No stream ends before the test does. If the stages refuse one, it asks again, since their prompts are soon done.
 func withRoom(t *testing.T, room int64) (accepts func(members string) bool) {
 	t.Helper()
-	c := newCluster(t).start(1)
-	f := c.front(func(s *Server) {
+	slow, err := fake.New(fake.Config{Stages: 2, StateBytes: 32, ActivationBytes: 32, StepDelay: 10 * time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := newCluster(t)
+	c.model, c.tokenizer = slow, slow
+	f := c.start(1).front(func(s *Server) {
 		s.kept.common.Resize(room)
 		s.logprobs.common.Resize(room)
 	})
-	t.Cleanup(c.holdAt(0))
 	session := f.share("")
 	t.Cleanup(func() { session.Close() })
-	return func(members string) bool {
-		stream := session.Open()
-		_, _ = io.WriteString(stream, postOf(ask(members+`,"stream":true`)))
-		reply := f.answer(stream)
-		if reply.StatusCode == http.StatusOK {
-			return true
-		}
-		if refusal, _ := io.ReadAll(reply.Body); !strings.Contains(string(refusal), "unread replies") {
-			t.Fatalf("got %s", refusal)
-		}
-		return false
+	return func(members string) (accepted bool) {
+		await(t, "the stages to have room", func() bool {
+			stream := session.Open()
+			_, _ = io.WriteString(stream, postOf(ask(members+`,"stream":true`)))
+			reply := f.answer(stream)
+			if accepted = reply.StatusCode == http.StatusOK; accepted {
+				return true
+			}
+			refusal, _ := io.ReadAll(reply.Body)
+			ofMemory := strings.Contains(string(refusal), "unread replies")
+			if !ofMemory && !strings.Contains(string(refusal), "every replica of stage") {
+				t.Fatalf("got %s", refusal)
+			}
+			return ofMemory
+		})
+		return accepted
 	}
 }
 
