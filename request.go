@@ -61,6 +61,9 @@ type Request struct {
 	Stays bool
 	// Format is whatever else shapes the answer that the client sees, such as stop strings.
 	Format string
+	// Stops says that only the tokens and Format decide where the caller calls [Stream.Complete], as with stop strings.
+	// A resume of a stream that was completed may then end by itself, once it has given the same tokens.
+	Stops bool
 	// Cursor and Seen resume a stream that was lost, at any gateway of the same model. Seen is the
 	// output so far, and Cursor that of its end. The new stream has the rest, under the same id.
 	// Client, CacheSalt, Prompt, Sampling, IgnoreEndOfText and Format must be as they were.
@@ -137,7 +140,7 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 		NoteBytes: noteBytes(request.Sampling),
 		Prompt:    slices.Clone(request.Prompt), Seen: slices.Clone(request.Seen), MaxTokens: request.MaxTokens, Sampling: request.Sampling,
 		IgnoreEndOfText: request.IgnoreEndOfText, Tag: place.CompletionTag(), Resumable: request.Resumable, Earlier: brought.Where,
-		Client: request.tenant(), Weight: cmp.Or(request.Weight, 1), Contested: request.Contested, Tier: wire.Tier(s.tier),
+		Client: request.tenant(), Weight: cmp.Or(request.Weight, 1), Contested: request.Contested, Tier: wire.Tier(s.tier), Stops: request.Stops,
 	}
 	mayHaveStarted := request.Cursor != "" || place.Ticketed() && !request.FirstTry
 	order.Retried = mayHaveStarted && brought.Where.Generation == 0 && len(request.Seen) == 0

@@ -14,4 +14,4 @@ These were compared by argument, not timed. The held text depends only on the to
 
 **Cost.** The front ends a generation at a stop string by cancelling it, so traces and metrics count it as cancelled.
 
-**Still open.** `resume-of-stopped-stream-rebuilds`: a finished stream leaves its results, but no state. A resume gets its tokens from those, and sends the last one round again before the server has found the stop string in it. A stage then says that it has freed the state, and a rebuild runs until the server ends the stream. The owner sees only tokens, so it would have to wait for the server's word on that one, also through a relay. That new message was not thought worth it.
+A resume of an answer that has stopped [ends at the same token](bugs/resume-of-stopped-stream-rebuilds.md).

@@ -174,7 +174,7 @@ func (s *Server) start(c *completion, r *http.Request, account *account, usedRes
 	c.Ticket, c.FirstTry = r.Header.Get(ticket.Header), r.Header.Get(ticket.FirstHeader) != ""
 	c.KeepsStartCursor = r.Header.Get(startHeader) == "keep"
 	if c.Resumable || c.Cursor != "" {
-		c.Format = c.format(s.spelling())
+		c.Format, c.Stops = c.format(s.spelling()), true
 	}
 	switch {
 	case account.revoked && !s.gateway.Continues(c.Request):

@@ -232,7 +232,7 @@ type Remnant struct {
 	Earlier             uint64     // as in the [Bind] that made it
 	AcceptedAt          clock.Time // likewise
 	Tag                 Tag
-	Seen                Mark
+	Seen, Stop          Mark
 	Prompt, Length      int
 	First               int
 	For, FirmFor        time.Duration // after FirmFor, they may leave the memory
@@ -251,6 +251,7 @@ func (m *Remnant) fields(c *codec.Codec) {
 	c.Duration(&m.AcceptedAt)
 	m.Tag.fields(c)
 	m.Seen.fields(c)
+	m.Stop.fields(c)
 	c.Count(&m.Prompt)
 	c.Count(&m.Length)
 	c.Count(&m.First)

@@ -267,6 +267,8 @@ type Unbind struct {
 	Replaced bool
 	// Delivered is how many positions have passed every stage, so that no resume needs their outputs.
 	Delivered int
+	// Stop, unless it is zero, is a history within which the answer has a stop string or the like. A resume ends there.
+	Stop Mark
 	// Keys name the history's chunks, for the holder to store until the conversation's next turn.
 	Keys []Key
 	// Route is for the first stage, which tells every owner where the turn is. See [Kept].
@@ -278,6 +280,7 @@ func (m *Unbind) fields(c *codec.Codec) {
 	m.Ref.fields(c)
 	c.Flags(&m.Linger, &m.HandedOff, &m.Finished, &m.Preempted, &m.HeldUp, &m.Replaced)
 	c.Count(&m.Delivered)
+	m.Stop.fields(c)
 	codec.List(c, &m.Keys, keyFields)
 	codec.List(c, &m.Route, (*codec.Codec).Uint32)
 	codec.List(c, &m.Standbys, (*codec.Codec).Uint32)

@@ -179,6 +179,7 @@ type Reused struct {
 	Followed []model.Token
 	After    uint32
 	Makers   Makers // as in [Copy]
+	Stop     Mark   // see [Unbind]
 }
 
 func (*Reused) kind() uint8 { return kindReused }
@@ -192,6 +193,7 @@ func (m *Reused) fields(c *codec.Codec) {
 	c.Uint32(&m.Standby)
 	codec.List(c, &m.Followed, (*codec.Codec).Uint32)
 	c.Uint32(&m.After)
+	m.Stop.fields(c)
 	m.Makers.fields(c)
 }
 

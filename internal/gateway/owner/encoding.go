@@ -19,7 +19,7 @@ func (r *Request) Fields(c *codec.Codec) {
 	r.Sampling.TopK = int(topK)
 	c.Uint64(&r.Sampling.Seed)
 	c.String((*string)(&r.Sampling.Fields))
-	c.Flags(&r.IgnoreEndOfText, &r.Resumable, &r.Resumed, &r.Contested, &r.Overflow, &r.Names.shared, &r.Retried)
+	c.Flags(&r.IgnoreEndOfText, &r.Resumable, &r.Resumed, &r.Contested, &r.Overflow, &r.Names.shared, &r.Retried, &r.Stops)
 	c.Count(&r.NoteBytes)
 	c.String(&r.Client)
 	c.Float(&r.Weight)

@@ -56,6 +56,8 @@ type Request struct {
 	NoteBytes int
 	// Resumable means that the client gets cursors, and so can go on at another gateway.
 	Resumable bool
+	// Stops means that the reader would end any stream with the same tokens where it ends this one. See stops.go.
+	Stops bool
 	// Resumed means that the cluster has accepted this work before, so it is not refused for load.
 	Resumed bool
 	// Patient means that the caller would offer it again in a moment, once more has been measured.
@@ -174,6 +176,8 @@ type Generation struct {
 
 	prompt, expected   int
 	seen               wire.Mark // see wire.Bind
+	stop               wire.Mark // see stops.go
+	stops              bool      // see Request
 	acceptedAt         clock.Time
 	rank               uint64 // see wire.Question
 	sampling           model.Sampling
@@ -258,8 +262,8 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 		positions: len(request.Prompt) + request.MaxTokens, expected: expected, born: o.config.ClockStart + now - headStart(request.Tier),
 		slots: make([]slot, o.config.Spec.Stages), prompt: len(request.Prompt), sampling: request.Sampling,
 		ignoreEndOfText: request.IgnoreEndOfText, resumable: request.Resumable, resumed: request.Resumed,
-		hasCursor: request.HasCursor(),
-		tag:       request.Tag, names: request.Names, earlier: request.Earlier, noteBytes: request.NoteBytes, tier: request.Tier,
+		hasCursor: request.HasCursor(), stops: request.Stops,
+		tag: request.Tag, names: request.Names, earlier: request.Earlier, noteBytes: request.NoteBytes, tier: request.Tier,
 	}
 	for _, token := range request.Seen {
 		g.append(token)
@@ -340,7 +344,7 @@ func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
 	switch {
 	case err == nil:
 		ending, counter, leaves.Keys = record.Completed, &o.counts.Completed, o.keysToKeep(g)
-		leaves.Finished = g.hasCursor
+		leaves.Finished, leaves.Stop = g.hasCursor, g.markStop(endOfText)
 	case errors.Is(err, ErrHandedOff), errors.Is(err, ErrSuperseded):
 		ending, leaves.Linger, leaves.HandedOff = record.HandedOff, true, true
 	case errors.Is(err, ErrCancelled): // a client that hangs up may be about to resume

@@ -203,6 +203,7 @@ func (o *Owner) takeReused(b *Binding, m *wire.Reused, now clock.Time) {
 	b.generation.reused, slot.inherited, slot.results, slot.stateless = true, m.Inherited, m.Results, m.Stateless
 	o.followEarlier(b, m)
 	b.generation.takeFollowed(m)
+	b.generation.takeStop(m.Stop)
 	b.generation.stopSeeking(b.stage)
 	if m.Stateless && b.generation.needsHeirs { // another stage's answer has overtaken this one
 		o.handOverStateless(b.generation, now)

@@ -126,7 +126,7 @@ func (o *Owner) emit(g *Generation, token model.Token, note []byte, now clock.Ti
 	g.append(token)
 	g.sink.Token(token, note, now)
 	switch {
-	case g.history.Len() == g.positions:
+	case g.history.Len() == g.positions || g.atStop():
 		o.end(g, nil, false, now)
 	default:
 		o.pumpReaders(g)

@@ -163,9 +163,10 @@ type inheritance struct {
 
 // retirement is how an ended binding waits for a resume.
 type retirement struct {
-	finished  bool // see wire.Unbind
-	remnant   bool // see remnants.go
-	delivered int  // see wire.Unbind
+	finished  bool      // see wire.Unbind
+	remnant   bool      // see remnants.go
+	delivered int       // see wire.Unbind
+	stop      wire.Mark // likewise
 }
 
 // Prefetch asks for what every step touches of the binding itself.

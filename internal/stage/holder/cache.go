@@ -42,6 +42,7 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 		b.role = wire.Current
 	}
 	b.handedOff, b.finished, b.delivered = m.HandedOff, m.Finished, m.Delivered
+	b.stop = cmp.Or(m.Stop, b.stop)
 	if m.Linger || m.Finished {
 		b.retireUntil, b.firmUntil = endedAt+wire.ResultsTime, endedAt+lingerTime
 	}

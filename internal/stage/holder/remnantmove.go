@@ -74,7 +74,7 @@ func (h *Holder) packRemnant(r remnant, now clock.Time) (*wire.Remnant, []byte) 
 	}
 	return &wire.Remnant{
 		Stage: h.config.Stage, Binding: b.id, Generation: b.generation, Earlier: b.earlier, AcceptedAt: b.acceptedAt,
-		Tag: b.tag, Prompt: b.prompt, Seen: seen, Length: length, First: first, InNotes: b.inNotes, Makers: b.makers,
+		Tag: b.tag, Prompt: b.prompt, Seen: seen, Stop: b.stop, Length: length, First: first, InNotes: b.inNotes, Makers: b.makers,
 		For: max(r.until-now, 0), FirmFor: max(r.firmUntil-now, 0), Cut: b.cut, Replaced: b.replaced || b.service.saved.left,
 	}, b.appendNotesFrom(payload, b.prompt+seen.Length-1, length)
 }
@@ -110,7 +110,7 @@ func (h *Holder) unpackRemnant(m *wire.Remnant, payload []byte, now clock.Time) 
 	b := h.newBinding(&wire.Bind{Tag: m.Tag, Prompt: m.Prompt, Known: m.Length, Positions: m.Length})
 	b.id, b.generation, b.earlier, b.acceptedAt, b.seen, b.makers = m.Binding, m.Generation, m.Earlier, m.AcceptedAt, m.Seen, m.Makers
 	b.in.Cursor, b.delivered, b.finished, b.retireUntil = m.Length, m.First, true, now+min(m.For, wire.ResultsTime)
-	b.firmUntil, b.cut, b.replaced = now+m.FirmFor, m.Cut, m.Replaced
+	b.firmUntil, b.cut, b.replaced, b.stop = now+m.FirmFor, m.Cut, m.Replaced, m.Stop
 	b.inSums.decode(payload[:sumBytes])
 	b.logSums.decode(payload[sumBytes : 2*sumBytes])
 	b.log.Skip(m.First)

@@ -107,7 +107,7 @@ func (h *Holder) noteReuse(b *binding, m *wire.Reused, now clock.Time) {
 	switch b.role {
 	case wire.Current:
 		m.After, m.Followed = h.followed(b)
-		m.Stateless = b.stateless
+		m.Stateless, m.Stop = b.stateless, b.stop
 		h.coder.Send(b.owner.link, m)
 	case wire.Copying: // it matters only once the copy has taken over
 		h.coder.SendLater(b.owner.link, m)

@@ -5,12 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/known"
 )
 
-// These open bugs rebuild state, and run no step twice.
+// This open bug rebuilds state, and runs no step twice.
 
 // Every stream has lost its state by the end of the outage, so all are rebuilt at once.
 func TestKnownStreamsComeBackSlowlyAfterAnOutage(t *testing.T) {
@@ -31,32 +29,4 @@ func TestKnownStreamsComeBackSlowlyAfterAnOutage(t *testing.T) {
 			known.Fails(t, "outage-rebuilds-every-stream", verdict)
 		})
 	}
-}
-
-// A server ends a stream at a stop string, which it finds only after the token has gone round again.
-func TestKnownAResumeOfAStoppedStreamRebuildsHealthyStages(t *testing.T) {
-	t.Parallel()
-	s := newScript(t)
-	c := s.resumable(60)
-	stop := func(g *stream) {
-		s.gateway().turn(func(now clock.Time) { s.gateway().owner.Cancel(g.generation, nil, now) })
-	}
-	unheard := c.stream
-	c.stream = nil
-	s.await("the stop string", func() bool { return unheard.generation.Length() == len(c.request.Prompt)+8 })
-	s.runFor(5 * time.Millisecond)
-	stop(unheard)
-	s.runFor(time.Second)
-	c.connect()
-	s.await("the stop string again", func() bool { return len(c.request.Seen) == 8 })
-	s.runFor(5 * time.Millisecond)
-	stop(c.stream)
-	s.runFor(time.Second)
-	var verdict error
-	for _, p := range s.processes {
-		if s.count(record.Rebuilt, p) > 0 {
-			verdict = fmt.Errorf("%v began a rebuild, though the stream needed no new token", p)
-		}
-	}
-	known.Fails(t, "resume-of-stopped-stream-rebuilds", verdict)
 }
