@@ -12,4 +12,4 @@
 
 **Cost.** Four bytes at the last stage for each such token.
 
-**What is left.** An heir has only the tokens from its own stream's start. So if the stage has moved or been lost since the proxy's resume, the retry still repeats its steps: `retry-behind-moved-resume-redoes-steps`.
+**What is left.** An heir has only the tokens from its own stream's start. So if the stage has moved or been lost since the proxy's resume, or that came over 5 s late and needed a rebuild, the retry still repeats its steps: `retry-behind-moved-resume-redoes-steps`.

@@ -55,6 +55,9 @@ func (r *remnants) stopWaiting(now clock.Time) {
 	for ; len(r.cut) > 0 && !r.cut[0].recent(now); r.cut = r.cut[1:] {
 		r.cut[0].finished, r.finished = true, append(r.finished, r.cut[0])
 	}
+	for _, old := range r.finished { // a search has found it, and its resume has gone elsewhere
+		old.finished = old.finished || now >= old.workSince+lingerTime
+	}
 }
 
 // countResults sets what a binding that is no load adds to [Holder.committed]. Nothing can free that before its time.

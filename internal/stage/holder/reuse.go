@@ -134,8 +134,10 @@ func (h *Holder) answer(o *owner, m *wire.Question, has bool, now clock.Time) wi
 			h.unbind(b, &wire.Unbind{Linger: true, HandedOff: true}, now)
 		}
 		b.handedOff = b.handedOff || b.role == wire.Copying // its client had only hung up
-		// A drain must not hand it on and leave, since the resume will come here.
-		b.finished = false
+		// A drain must not hand it on and leave, since the resume may come here.
+		if b.finished = false; b.remnant {
+			b.workSince = now
+		}
 	}
 	return answer
 }

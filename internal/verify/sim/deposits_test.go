@@ -7,6 +7,7 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/known"
 )
 
@@ -152,4 +153,23 @@ func TestKnownAHaltWithNoPeerLosesLargeResults(t *testing.T) {
 	t.Parallel()
 	expectNil(t, atMost("steps of a short prompt that ran again", stepsAgainAfterAHaltInAPrompt(t, 100, 7*time.Second), 0))
 	known.Fails(t, "halt-loses-large-results", atMost("steps that ran again", stepsAgainAfterAHaltInAPrompt(t, 600, 7*time.Second), 0))
+}
+
+// A search finds the results, and its resume goes elsewhere.
+func TestASearchHoldsADrainOnlyWhileItsResumeMayCome(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, oneStage, replicas(2))
+	c := finishUnheard(s)
+	gateway, leaving := s.gateway(), s.pick(func(p *process) bool { return s.count(record.Stepped, p) > 0 })
+	s.runFor(time.Second)
+	gateway.turn(func(now clock.Time) {
+		scout := gateway.owner.Scout(c.request.Tag, now)
+		gateway.owner.Locate([]*owner.Generation{scout}, s.peerOf(leaving), 0, gateway.links.Identity().Epoch, now)
+	})
+	s.runFor(100 * time.Millisecond)
+	leaving.drainWithin(time.Second)
+	s.expect(!s.runUntil(4*time.Second, func() bool { return leaving.dead }), "it has left before the resume could come")
+	s.expect(s.runUntil(4*time.Second, func() bool { return leaving.dead }), "it has not left")
+	c.connect()
+	s.expectNoRepeat(c, "at the peer")
 }
