@@ -31,7 +31,7 @@ type Invitation struct {
 	Incarnation uint64
 	Lease       time.Duration
 	// GuestsOnly means that the gateway has the directory, or no lease. It may use another gateway's guest, and makes
-	// one only of a stage that has lost its jury, and so loses nothing.
+	// one only of a stage that has lost its jury, and so loses nothing, or that has waited in vain after a pause.
 	GuestsOnly bool
 }
 
@@ -93,10 +93,20 @@ func (c *Court) RenewGuest(now clock.Time) time.Duration {
 // MayVisit reports whether the process may become a guest. If it has had a name, it must start anew unless it
 // [Court.KeepsInstance]. One that would lose work by that waits, since the directory may yet renew its lease.
 func (c *Court) MayVisit(i Invitation, mayStartAnew func(clock.Time) bool, now clock.Time) bool {
+	if c.wokeInVain(now) {
+		return true
+	}
 	if i.GuestsOnly {
 		return c.KeepsInstance(now) && c.Stranded(now)
 	}
 	return c.KeepsInstance(now) || !c.links.Leased(now) && mayStartAnew(now)
+}
+
+// wokeInVain reports whether a stage that paused past its lease has since waited a whole lease for the directory.
+// No jury renews it, so the work that it keeps would only fail. A directory that had been up would have ended that work too.
+func (c *Court) wokeInVain(now clock.Time) bool {
+	isStage := c.config.Juror.ID == 0
+	return isStage && c.Stranded(now) && !c.mayAsk(now) && now-c.lapseSeenAt > c.tenure.length
 }
 
 // Accepts reports whether the process is a guest that an invitation is for. A gateway that has the directory

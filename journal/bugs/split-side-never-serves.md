@@ -18,7 +18,4 @@ A stranded gateway invites nobody while a holder of one of its streams is silent
 
 **What is left.** A gateway that has the directory invites only until each stage has one holder.
 
-**Still open.** A model reader who checked the guarantees showed two shapes in the simulator. No fix was tried.
-
-- `batch-work-keeps-side-down`. Batch work whose holder is beyond a cut keeps its gateway from serving: `TestKnownBatchWorkKeepsASideWithEveryStageFromServing`. In a longer run the gateway still refused requests 100 s after that work had failed, which was not traced.
-- `paused-stage-needs-directory`. Stages that have paused keep their work for a renewal, so with no directory their streams fail: `TestKnownAPauseOfAWholeStageFailsStreamsWithNoDirectory`. After pauses of 3 s, nine streams of nine failed with one gateway, also under `baton up`. A lone stream finished there, since one replica was idle. In the simulator, with three gateways they failed only if every gateway and stage had paused, and with two also if one gateway and every stage had.
+**Found later.** A model reader who checked the guarantees showed two more shapes in the simulator: [batch work](batch-work-keeps-side-down.md), and [a pause of a whole stage](paused-stage-needs-directory.md).

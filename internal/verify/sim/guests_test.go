@@ -95,11 +95,12 @@ func TestAStageThatOutlastsItsLeaseServesAgainAsANewInstance(t *testing.T) {
 func TestAStageKeepsItsWorkThoughItIsInvited(t *testing.T) {
 	for _, paused := range []bool{false, true} {
 		s := withJuries(t, 1, 3, replicas(1))
-		c := s.streaming(10)
-		s.after(10*time.Second, s.directory.outage())
-		if paused {
+		c, outage := s.streaming(10), 10*time.Second
+		if paused { // it then waits for one lease
 			s.freezeFor(s.at(c, 1), betweenTurns, 2500*time.Millisecond)
+			outage = 2500*time.Millisecond + s.lease - 2*retryEvery
 		}
+		s.after(outage, s.directory.outage())
 		for _, gateway := range s.liveGateways() {
 			if gateway != c.stream.gateway {
 				s.after(10*time.Second, s.block(s.at(c, 1), gateway))
@@ -257,11 +258,11 @@ func TestALoneGatewayThatPausesGoesOnWithItsStreams(t *testing.T) {
 	}
 }
 
-// Its stages have paused with it, so only the directory can renew them.
+// Its stages have paused with it, so only the directory can renew them. It has one lease for that.
 func TestALoneGatewayWithWorkWaitsForTheDirectory(t *testing.T) {
 	s := withJuries(t, 1, 1)
 	c := s.streaming(10)
-	s.after(15*time.Second, s.directory.outage())
+	s.after(3*time.Second+s.lease-2*retryEvery, s.directory.outage())
 	for _, p := range s.processes {
 		s.freezeFor(p, betweenTurns, 3*time.Second)
 	}

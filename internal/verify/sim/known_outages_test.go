@@ -9,26 +9,6 @@ import (
 	"fernhollow.example/baton/internal/wire"
 )
 
-// The stages wake with no lease and keep their work for a renewal, which no directory gives.
-func TestKnownAPauseOfAWholeStageFailsStreamsWithNoDirectory(t *testing.T) {
-	t.Parallel()
-	failed := func(outage bool) int {
-		s := withJuries(t, 1, 1)
-		if outage {
-			s.directory.outage()
-		}
-		s.runFor(3 * time.Second)
-		s.crowd(9, 200)
-		for _, p := range s.stagesWhere(func(p *process) bool { return p.info.Stage == 1 }) {
-			s.freezeFor(p, betweenTurns, 3*time.Second)
-		}
-		s.awaitClients()
-		return countFailed(s.clients)
-	}
-	expectNil(t, atMost("streams that failed with a directory", failed(false), 0))
-	known.Fails(t, "paused-stage-needs-directory", atMost("streams that failed", failed(true), 0))
-}
-
 // The gateway invites nobody while a stream's holder is silent, and batch work waits ten minutes for that.
 func TestKnownBatchWorkKeepsASideWithEveryStageFromServing(t *testing.T) {
 	t.Parallel()

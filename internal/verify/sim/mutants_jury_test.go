@@ -116,6 +116,9 @@ var juryMutants = []policyMutant{
 	{"no guest drops work", "TestAStageKeepsItsWorkThoughItIsInvited", []patch{
 		{"jury/guests.go", " && mayStartAnew(now)", ""},
 	}},
+	{"unless it has paused, and the directory stays away", "TestStreamsOutlastAPauseOfAWholeStageWithNoDirectory", []patch{
+		{"jury/guests.go", "if c.wokeInVain(now) {", "if false {"},
+	}},
 	{"a gateway with no lease becomes a guest", "TestAFleetThatHasLapsedServesAgainWithNoDirectory", []patch{
 		{"jury/guests.go", "> c.askEvery()", "> RideOut"},
 	}},

@@ -51,6 +51,36 @@ func TestAGatewayThatWakesFindsTheGuestThatItMissed(t *testing.T) {
 	s.expectAllToFinishWithin(5 * time.Second)
 }
 
+// The stages wake with no lease, and have no peer to which they could lose their work.
+func TestStreamsOutlastAPauseOfAWholeStageWithNoDirectory(t *testing.T) {
+	t.Parallel()
+	secondStage := func(p *process) bool { return p.owner == nil && p.info.Stage == 1 }
+	everything := func(*process) bool { return true }
+	for name, test := range map[string]struct {
+		gateways int
+		pauses   func(*process) bool
+	}{
+		"one stage": {1, secondStage}, "everything": {1, everything}, "everything, with three gateways": {3, everything},
+	} {
+		s := withJuries(t, 1, test.gateways)
+		s.directory.outage()
+		s.runFor(3 * time.Second)
+		for round := range 2 { // the second time, they are guests already
+			s.crowd(9, 100)
+			for _, p := range s.processes {
+				if test.pauses(p) {
+					s.after(3*time.Second, s.freeze(p, betweenTurns, false))
+				}
+			}
+			s.awaitClients()
+			failed, wait := countFailed(s.clients), longestWait(s.clients)
+			s.expect(failed == 0 && wait < 7*time.Second, "measured: %s, round %d: %d streams failed, and one waited %v", name, round, failed, wait)
+			s.runFor(3 * time.Second)
+		}
+		s.verdict()
+	}
+}
+
 func TestASideWithEveryStageServesOnceItsStreamsHaveEnded(t *testing.T) {
 	t.Parallel()
 	s := withJuries(t, 1, 3)
