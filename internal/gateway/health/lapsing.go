@@ -25,9 +25,32 @@ func (d *Detector) EveryStageIsLeased(now clock.Time) bool {
 	proves := func(h *Holder) bool { return h.Link.Session() != nil && h.Link.Session().Proven(now) }
 	all := true
 	for _, stage := range d.byStage {
-		all = slices.ContainsFunc(stage, proves) && all
+		if slices.ContainsFunc(stage, proves) {
+			continue
+		}
+		all = false
+		for _, h := range stage { // they end the links of a gateway that has no lease, and nothing else dials them then
+			h.Poll = h.Poll || h.Link.Session() == nil
+		}
 	}
 	return all
+}
+
+// HearsMostMachines is the proof of being in touch for a gateway that has no lease. Its own machine counts.
+func (d *Detector) HearsMostMachines(now clock.Time) bool {
+	isHeard := func(h *Holder) bool {
+		return h.dialed() && h.Link.Session().Greeted() && h.Link.Session().HeardSince(now-CutOffTime)
+	}
+	machines, heard := 1, 1
+	for _, m := range d.domains {
+		if m == d.own {
+			continue
+		}
+		if machines++; slices.ContainsFunc(m.holders, isHeard) {
+			heard++
+		}
+	}
+	return 2*heard > machines
 }
 
 // FleetIsBehind reports whether round trips have lately queued for over a permit with most holders, and still do with

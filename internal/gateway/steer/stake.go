@@ -4,6 +4,7 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // MayStartAnew reports whether a gateway with no lease would gain by becoming a guest. A new instance takes its streams'
@@ -19,15 +20,15 @@ func (s *Gateway) MayStartAnew(now clock.Time) bool {
 }
 
 // neededToStartAnew returns the holders and vacancies of the stages at which nobody has a lease. Those that can become
-// guests with their state end the wait. It returns none while a stream's holder is silent: that one may be well beyond
-// a cut, and going on without it would run its steps again.
+// guests with their state end the wait. It returns none while a stream's results may be beyond a cut of the gateway,
+// since going on without them would run a healthy stage's steps again.
 func (s *Gateway) neededToStartAnew(now clock.Time) []link.Peer {
-	needed, leased := s.Vacancies(now), map[int]bool{}
+	needed, leased, mayBeCutOff := s.Vacancies(now), map[int]bool{}, !s.health.HearsMostMachines(now)
 	for _, l := range s.view.listed {
 		session := l.Link.Session()
 		switch {
 		case session == nil || l.Verdict == health.Gone:
-		case l.Link.Running() > 0 && session.Silence(now) > health.CutOffTime:
+		case mayBeCutOff && keepsResultsInSilence(l, now):
 			return nil
 		case session.Proven(now):
 			leased[l.Stage] = true
@@ -36,4 +37,11 @@ func (s *Gateway) neededToStartAnew(now clock.Time) []link.Peer {
 		}
 	}
 	return withoutStages(needed, leased)
+}
+
+// keepsResultsInSilence reports whether a stream's holder is silent, and would still have its results if it were only cut off.
+// Only batch work outlasts those.
+func keepsResultsInSilence(l *listing, now clock.Time) bool {
+	silence := l.Link.Session().Silence(now)
+	return l.Link.Running() > 0 && silence > health.CutOffTime && silence < wire.ResultsTime+health.CutOffTime
 }

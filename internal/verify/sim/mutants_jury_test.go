@@ -164,6 +164,12 @@ var juryMutants = []policyMutant{
 	{"a gateway with no lease invites", "TestAGatewayThatWakesFindsTheGuestThatItMissed", []patch{
 		{"jury/guests.go", "!leased && !c.Stranded(now)", "!leased"},
 	}},
+	{"also with batch work beyond a cut", "TestBatchWorkKeepsASideWithEveryStageDownOnlyWhileResultsLast", []patch{
+		{"gateway/steer/stake.go", "silence < wire.ResultsTime+", "silence < wire.BatchPatience+"},
+	}},
+	{"but not while results are kept there", "TestBatchWorkKeepsASideWithEveryStageDownOnlyWhileResultsLast", []patch{
+		{"gateway/steer/stake.go", "!s.health.HearsMostMachines(now)", "false"},
+	}},
 	{"a stage that has lost its jury takes any invitation", "TestTheLastGatewayGoesOnWithItsStreamsAndNoDirectory", []patch{
 		{"jury/guests.go", "return c.KeepsInstance(now) && c.Stranded(now)", "return false"},
 	}},

@@ -8,6 +8,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/verify/known"
+	"fernhollow.example/baton/internal/wire"
 )
 
 func (s *script) expectAllToFinishWithin(limit time.Duration) {
@@ -36,6 +37,45 @@ func TestTheLastGatewayGoesOnWithItsStreamsAndNoDirectory(t *testing.T) {
 		s.expect(s.restarts == 1, "measured: %d processes started anew", s.restarts)
 		s.expect(s.finish().RedoneSteps == 0, "measured: a step ran twice")
 	}
+}
+
+// loseGatewaysAndMachines has one gateway of three outlive the others, and a while later some machines of three.
+// It returns how many of that gateway's streams fail.
+func loseGatewaysAndMachines(t *testing.T, machines int, later time.Duration) (failed int) {
+	t.Helper()
+	s := withJuries(t, 1, 3, ownMachines)
+	s.directory.outage()
+	s.runFor(3 * time.Second)
+	for range 18 {
+		s.newClient(0, 20, 200).request.Resumable = false
+	}
+	s.runFor(time.Second)
+	survivor, first := s.clients[0].stream.gateway, s.at(s.clients[0], 1).info.Replica
+	for _, gateway := range slices.DeleteFunc(s.liveGateways(), func(p *process) bool { return p == survivor }) {
+		s.crash(gateway, betweenTurns, true, false)
+	}
+	s.runFor(later)
+	for _, p := range s.stagesWhere(func(p *process) bool { return (p.info.Replica-first+3)%3 < machines }) {
+		s.crash(p, betweenTurns, true, false)
+	}
+	s.verdict()
+	return int(survivor.owner.Stats().Failed)
+}
+
+// At first the gateway still has a lease, and later it has none under which it could give a stage up.
+func TestTheLastGatewayOutlastsAMachineToo(t *testing.T) {
+	t.Parallel()
+	for later := time.Second; later < 3*time.Second; later += 200 * time.Millisecond {
+		if failed := loseGatewaysAndMachines(t, 1, later); failed > 0 {
+			t.Errorf("measured: with a loss after %v, %d streams failed", later, failed)
+		}
+	}
+}
+
+// To the gateway this is the small side of a split, in which going on would run healthy stages' steps again.
+func TestKnownTheLastGatewayLosesMostMachinesToo(t *testing.T) {
+	t.Parallel()
+	known.Fails(t, "last-gateway-waits-for-most-machines", atMost("streams that failed", loseGatewaysAndMachines(t, 2, 0), 0))
 }
 
 func TestAGatewayThatWakesFindsTheGuestThatItMissed(t *testing.T) {
@@ -90,6 +130,44 @@ func TestASideWithEveryStageServesOnceItsStreamsHaveEnded(t *testing.T) {
 	})...)
 	s.runFor(5 * time.Second)
 	s.expect(s.runUntil(35*time.Second, gateway.admits), "measured: it still refuses requests")
+}
+
+// The holders beyond the cut have dropped their results by then, so batch work gains nothing by waiting for them.
+func TestBatchWorkKeepsASideWithEveryStageDownOnlyWhileResultsLast(t *testing.T) {
+	t.Parallel()
+	s := withJuries(t, 1, 3)
+	for range 18 {
+		c := s.newClient(0, 20, 200)
+		c.request.Tier, c.request.Resumable = wire.Batch, false
+	}
+	for _, c := range s.clients {
+		s.awaitTokens(c, 1)
+	}
+	gateway := s.clients[0].stream.gateway
+	s.partFrom(slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool {
+		return p != gateway && (p.owner != nil || p.info.Replica != 0)
+	})...)
+	s.runFor(wire.ResultsTime)
+	s.expect(gateway.guest == nil, "measured: it went on while other holders still had results")
+	s.expect(s.runUntil(3*time.Second, gateway.admits), "measured: it still refuses requests")
+	s.awaitClients()
+	s.expect(countFailed(s.clients) == 0, "measured: batch work has failed")
+}
+
+// The stages that have become guests meanwhile end their links with it, since it has no lease.
+func TestAGatewayThatIsLongStrandedStillFindsItsStages(t *testing.T) {
+	t.Parallel()
+	s := withJuries(t, 1, 3)
+	gateway := s.crowd(18, 400)[0].stream.gateway
+	side := slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool {
+		return p != gateway && (p.owner != nil || p.info.Replica != 0)
+	})
+	s.partFrom(side...)
+	heal := s.partFrom(side[0])
+	s.runFor(45 * time.Second)
+	s.expect(gateway.guest == nil, "it is a guest too soon")
+	heal()
+	s.expect(s.runUntil(10*time.Second, gateway.admits), "measured: it still refuses requests")
 }
 
 func TestStagesThatLoseTheirJuriesServeGatewaysThatHaveTheDirectory(t *testing.T) {
