@@ -8,6 +8,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -139,6 +140,14 @@ func (s *Gateway) couldUse(info roster.Info) bool {
 	return isStage && info.Model == s.fingerprint && s.view.alike(info)
 }
 
+// outlivesWipe reports whether a stage answers, and has yet to claim its name again from a directory that has forgotten it.
+func (s *Gateway) outlivesWipe(l *listing) bool {
+	stage := l.peer.Address
+	p := s.scope.Find(stage.Name)
+	unlisted := p == nil || p.Record.Instance != stage.Instance
+	return unlisted && stage.Epoch.Incarnation != s.introductions.viewed.Incarnation && l.Verdict < health.Unreachable
+}
+
 // dropHearsay leaves it to the view whether those stages stay listed. A watch that starts again tells of none that has left.
 func (s *Gateway) dropHearsay(now clock.Time) {
 	i := &s.introductions
@@ -146,8 +155,8 @@ func (s *Gateway) dropHearsay(now clock.Time) {
 	i.hearsay = slices.DeleteFunc(i.hearsay, func(stage wire.Introduction) bool {
 		l := s.view.byInstance[stage.Instance]
 		unwanted := l == nil || l.GivenUp() && !s.links.DirectoryIsLate(now)
-		stillGuest := l != nil && l.names == 1 && wire.Ungranted(stage.Epoch)
-		if (s.isNews(stage.Epoch, now) || stillGuest) && !unwanted {
+		stillUnnamed := l != nil && l.names == 1 && (wire.Ungranted(stage.Epoch) || s.outlivesWipe(l))
+		if (s.isNews(stage.Epoch, now) || stillUnnamed) && !unwanted {
 			return false
 		}
 		s.unlist(hearsayName(stage))

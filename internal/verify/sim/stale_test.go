@@ -137,3 +137,30 @@ func TestTheDirectorysReturnCostsNoHolderItsWork(t *testing.T) {
 		})
 	}
 }
+
+// The gateway has dropped a forgotten stage during a cut, and knows it again only from its peers. It gets its name back last.
+func TestTheReturnOfAWipedDirectoryCostsNoHolderItsWork(t *testing.T) {
+	t.Parallel()
+	s := withJuries(t, 1, 3, replicas(2), ownMachines)
+	gateway, forgotten := s.liveGateways()[0], s.stagesWhere(func(p *process) bool { return p.info.Replica == 0 })
+	reconnect := forAll(forgotten, func(p *process) func() { return loseDirectory(s.world, p) })
+	mend := forAll(forgotten, func(p *process) func() { return s.block(p, gateway) })
+	s.directory.wipe()
+	s.await("the gateway to drop them", func() bool { return len(gateway.owner.Peers()) == s.stages })
+	heal := s.directory.outage()
+	mend()
+	s.runFor(3 * time.Second)
+	c := s.streamingVia(gateway, 400)
+	s.hangUpInAStep(c)
+	c.connect()
+	s.awaitTokens(c, 5)
+	for range 6 {
+		s.streamingVia(gateway, 400)
+	}
+	s.expect(slices.ContainsFunc(forgotten, func(p *process) bool { return p.live() > 0 }), "they have no work")
+	heal()
+	s.after(2*time.Second, reconnect)
+	s.awaitClients()
+	s.expect(!slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == record.Lost }), "measured: a holder lost its work")
+	s.expect(s.stepsAgain() == 0, "measured: %d steps ran again", s.stepsAgain())
+}
