@@ -9,7 +9,7 @@ import (
 )
 
 // This file leaves the results that no peer has taken with every owner, which gives them to the stage's next holder.
-// Staying for them would keep a successor out, and a resume can always come later than any stay.
+// A holder first stays lingerTime for them. Staying longer would keep a successor out, and a resume can come later than any stay.
 
 // depositPatience is how long a holder that could leave waits for an owner that takes nothing.
 const depositPatience = time.Second
@@ -20,8 +20,8 @@ type deposits struct {
 	sentAt clock.Time
 }
 
-// onlyHere returns the results that only this holder has. whole is false if some are too large for the owners, or not at hand.
-func (h *Holder) onlyHere(now clock.Time) (results []remnant, whole bool) {
+// onlyHere returns the results that only this holder has, and that are small enough for the owners.
+func (h *Holder) onlyHere(now clock.Time) (results []remnant) {
 	for _, b := range h.bindings {
 		r := remnant{binding: b, until: b.retireUntil}
 		if b.owner != nil && b.flushed && b.hasCursor { // its client may have been cut already
@@ -36,18 +36,17 @@ func (h *Holder) onlyHere(now clock.Time) (results []remnant, whole bool) {
 		results = append(results, r)
 	}
 	var total int64
-	whole = len(h.remnants.shelf.list) == 0
 	return slices.DeleteFunc(results, func(r remnant) bool {
 		if r.handedOn || r.until <= now {
 			return true
 		}
 		size := h.packedBytes(r.binding)
 		fits := !r.stepping && size <= MaxTransferBytes && total+size <= wire.CustodyBytes
-		if whole = whole && fits; fits {
+		if fits {
 			total += size
 		}
 		return !fits
-	}), whole
+	})
 }
 
 // packedBytes is at least what packRemnant gives.
@@ -56,20 +55,20 @@ func (h *Holder) packedBytes(b *binding) int64 {
 	return int64(2*wire.SumBytes*b.log.Len()+outputs*h.outBytes-len(b.sampling.Fields)) + b.extraBytes + wire.RemnantOverhead
 }
 
-// deposit sends the owners what they lack. It is over when each has it or has not answered, and safe if one has all.
-func (h *Holder) deposit(now clock.Time) (over, safe bool) {
-	results, whole := h.onlyHere(now)
+// deposit sends the owners what they lack. It is over when each has it or has not answered.
+func (h *Holder) deposit(now clock.Time) (over bool) {
+	results := h.onlyHere(now)
 	if len(results) == 0 {
-		return true, whole
+		return true
 	}
 	over = true
 	for _, o := range h.owners {
 		if !o.absent {
 			taken := h.depositWith(o, results, now)
-			over, safe = over && (taken || now-o.deposits.sentAt >= depositPatience), safe || taken && whole
+			over = over && (taken || now-o.deposits.sentAt >= depositPatience)
 		}
 	}
-	return over, safe
+	return over
 }
 
 // depositWith reports whether an owner has acknowledged them all.

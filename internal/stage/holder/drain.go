@@ -74,10 +74,7 @@ func (h *Holder) Empty() bool {
 func (h *Holder) Drained(now clock.Time) bool {
 	h.expireExpected(now)
 	h.watchLease(now)
-	unneeded := h.Empty() && len(h.expected) == 0 && h.Unattended() == 0 && !h.awaitsResume(now)
-	if unneeded {
-		unneeded, _ = h.deposit(now)
-	}
+	unneeded := h.Empty() && len(h.expected) == 0 && h.Unattended() == 0 && !h.awaitsResume(now) && h.deposit(now)
 	return h.awaitPartingCheck(now) && unneeded || h.drainWatch.hopeless(now)
 }
 

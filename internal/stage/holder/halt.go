@@ -24,17 +24,13 @@ func (h *Holder) Halt(now clock.Time) bool {
 		return false
 	}
 	stays := slices.ContainsFunc(h.bindings, func(b *binding) bool { return b.keepsHalt(now) }) || h.awaitsResume(now)
-	if stays && h.remnants.hasHeir(now) {
-		return false
-	}
-	over, safe := h.deposit(now)
-	return over && (safe || !stays)
+	return !stays && h.deposit(now)
 }
 
 // awaitsFlush is also true of a copy until its owner drops it, since the order to take over may be on its way.
 func (b *binding) awaitsFlush() bool { return b.refills == nil && b.owner != nil && !b.flushed }
 
-// keepsHalt reports whether a binding may have a result that a resume would compute again, unless the owners take it.
+// keepsHalt reports whether a binding may have a result that a resume would compute again. The owners may be about to restart.
 func (b *binding) keepsHalt(now clock.Time) bool {
 	switch {
 	case b.refills != nil:

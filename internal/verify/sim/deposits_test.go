@@ -90,8 +90,8 @@ func TestAResumeTakesDepositedResultsAlong(t *testing.T) {
 	s.expectNoRepeat(c, "at the second successor")
 }
 
-// A stay of 5 s for the stream's resume, and then its successor's hung call, would take the wait past the limit.
-func TestAHaltAndAHungCallStallNoStream(t *testing.T) {
+// A stay of 5 s for the stream's resume, and then its successor's hung call, take the wait past the limit.
+func TestKnownAHaltAndAHungCallStallAResumableStream(t *testing.T) {
 	t.Parallel()
 	for _, resumable := range []bool{false, true} {
 		s := newScript(t, replicas(1))
@@ -104,7 +104,11 @@ func TestAHaltAndAHungCallStallNoStream(t *testing.T) {
 		s.rival(leaving).engine.hangsNext = true
 		s.awaitClients()
 		s.expect(len(s.hangs) == 1 && len(s.problems) == 0, "%d calls hung: %q", len(s.hangs), s.problems)
-		s.expect(c.err == nil, "measured: it ended with %v", c.err)
+		if resumable {
+			known.Fails(t, "halt-and-hung-call-stall", c.err)
+		} else {
+			expectNil(t, c.err)
+		}
 	}
 }
 
@@ -172,4 +176,41 @@ func TestASearchHoldsADrainOnlyWhileItsResumeMayCome(t *testing.T) {
 	s.expect(s.runUntil(4*time.Second, func() bool { return leaving.dead }), "it has not left")
 	c.connect()
 	s.expectNoRepeat(c, "at the peer")
+}
+
+// stepsAgainAfterAHaltAndARestart restarts the only gateway some time after the only replica's drain has timed out.
+// The successor starts later still.
+func stepsAgainAfterAHaltAndARestart(t *testing.T, leave func(*script) *client, after time.Duration) int {
+	t.Helper()
+	s := newScript(t, replicas(1))
+	c := leave(s)
+	s.runFor(time.Second)
+	timeOut(s.stagesWhere(anyStage))
+	s.runFor(after)
+	s.crash(s.pick(func(p *process) bool { return p.owner != nil && !p.dead }), betweenTurns, false, false)()
+	s.runFor(6 * time.Second)
+	s.join(1)
+	s.runFor(time.Second)
+	c.connect()
+	s.awaitRightAnswer(c)
+	return s.stepsAgainSince(0)
+}
+
+func TestAGatewaysRestartJustAfterAHaltRedoesNoStep(t *testing.T) {
+	t.Parallel()
+	expectNil(t, atMost("steps of a finished stream that ran again", stepsAgainAfterAHaltAndARestart(t, finishUnheard, time.Second), 0))
+	expectNil(t, atMost("steps of a cut stream that ran again", stepsAgainAfterAHaltAndARestart(t, cutUnnoticed, time.Second), 0))
+}
+
+// cutUnnoticed returns a client that lacks a token, and whose gateway still runs its stream.
+func cutUnnoticed(s *script) *client {
+	c := s.streaming(20)
+	s.next(record.Stepped, 0)
+	c.hangUp(10 * time.Second)
+	return c
+}
+
+func TestKnownGatewaysThatRestartLoseAStagesLastResults(t *testing.T) {
+	t.Parallel()
+	known.Fails(t, "restart-loses-left-results", atMost("steps that ran again", stepsAgainAfterAHaltAndARestart(t, finishUnheard, 7*time.Second), 0))
 }

@@ -55,10 +55,12 @@ func (w *world) reportLapses() {
 	}
 }
 
-// reportLostDeposits is for a process that dies. If it is a gateway, it may have had all that a halted stage had left.
+// reportLostDeposits is for a process that dies. It may be the last that had what a halted stage left: see the README's
+// restart-loses-left-results.
 func (w *world) reportLostDeposits(gateway *process) {
 	for _, p := range w.processes {
-		if gateway.owner != nil && p.retired && p.timedOutAt != 0 && (!p.dead || w.now-p.diedAt < resultsLimit) {
+		last := slices.Contains(p.leftWith, gateway) && !slices.ContainsFunc(p.leftWith, func(g *process) bool { return !g.dead })
+		if last && p.timedOutAt != 0 && (!p.dead || w.now-p.diedAt < resultsLimit) {
 			w.reportFault(p, w.now-resultsLimit, w.now, audit.Fault{})
 		}
 	}

@@ -323,10 +323,7 @@ func TestAHaltWithNoPeerWaitsOnlyWhileAResumeMayCome(t *testing.T) {
 func TestResumesThatGetNoTokenDoNotProlongAHalt(t *testing.T) {
 	t.Parallel()
 	for _, stages := range []int{1, 3} {
-		s, earlier := longContext(t, stages) // or the stage would leave at once
-		s.await("its end", func() bool { return earlier.done })
-		s.runFor(6 * time.Second)
-		s.forStages(func(p *process) { p.engine.slowness = 1000 }) // a step takes the usual millisecond
+		s := newScript(t, replicas(1), func(s *setup) { s.stages = stages })
 		c := s.streaming(20)
 		leaving := s.at(c, 0)
 		leaving.drainWithin(time.Millisecond)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -248,6 +249,7 @@ func (p *process) leave(now clock.Time) {
 	if !p.retired && p.mayLeave(now) {
 		p.retired, p.record.Drained = true, p.timedOutAt == 0
 		p.links.Retire(now)
+		p.leftWith = slices.DeleteFunc(slices.Clone(p.world.processes), func(g *process) bool { return g.owner == nil || g.dead })
 	}
 	if !p.links.Releasable(now) {
 		p.later(retryEvery/4, p.leave)

@@ -80,9 +80,10 @@ type process struct {
 	pausedAt clock.Time
 	// timedOutAt is when the time for its drain was up, by its own clock, or 0.
 	timedOutAt clock.Time
-	pauses     []span // that have ended
-	unleased   []span // the last is from the end of its present lease
-	stopAt     point  // where it is about to pause or die
+	leftWith   []*process // the gateways that ran when it left
+	pauses     []span     // that have ended
+	unleased   []span     // the last is from the end of its present lease
+	stopAt     point      // where it is about to pause or die
 	onStop     func()
 	unsent     []func() // what it had not done yet when it paused, in order
 	deferred   []func() // what has come up since, in no order
