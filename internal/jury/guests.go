@@ -106,7 +106,7 @@ func (c *Court) MayVisit(i Invitation, mayStartAnew func(clock.Time) bool, now c
 // No jury renews it, so the work that it keeps would only fail. A directory that had been up would have ended that work too.
 func (c *Court) wokeInVain(now clock.Time) bool {
 	isStage := c.config.Juror.ID == 0
-	return isStage && c.Stranded(now) && !c.mayAsk(now) && now-c.lapseSeenAt > c.tenure.length
+	return c.Stranded(now) && isStage && !c.mayAsk(now) && now-c.lapseSeenAt > c.tenure.length
 }
 
 // Accepts reports whether the process is a guest that an invitation is for. A gateway that has the directory
