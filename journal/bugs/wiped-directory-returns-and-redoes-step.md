@@ -1,6 +1,6 @@
 # A wiped directory's return took work from healthy stages
 
-**Found by** the simulator, in [seed 307 of `juries`](audit-excuses-tiny-cut.md) of that time. The README listed it with no test.
+**Found by** the simulator, in [seed 307 of `juries`](audit-excuses-tiny-cut.md). The README listed it with no test.
 
 **How it showed.** The directory was wiped, and some stages did not reach it. A gateway was cut off from those, and dropped them. Then the directory went down, and the cut healed. When the directory returned, the gateway took their work away, and four steps ran again.
 
@@ -8,7 +8,7 @@
 
 **Fix.** Hearsay of an earlier incarnation lasts while the stage answers and has no new name, as that of a guest does.
 
-**Test.** `TestTheReturnOfAWipedDirectoryCostsNoHolderItsWork`.
+**Test.** `TestTheReturnOfAWipedDirectoryCostsNoHolderItsWork`. Seed 307 now passes too.
 
 **Cost.** None.
 
