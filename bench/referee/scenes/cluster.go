@@ -158,14 +158,21 @@ func names(nodes []*node) (names []string) {
 // finish hangs up, checks that nothing is left, and stops the cluster in good order so that its record is whole.
 func (s *scene) finish() {
 	s.hangUp()
+	// commands.md: "If no peer takes the results of a stream that was cut, the stage stays until 37 s after the cut".
+	// All peers leave together here. Two more seconds are for exiting.
+	resultsKeptUntil := s.now() + 39*time.Second
 	s.checkFreed("every client hung up")
 	s.checkAccounts()
 	for _, role := range []testbed.Role{testbed.Gateway, testbed.Stage} {
 		for _, n := range s.role(role) {
 			n.process.signal(syscall.SIGTERM)
 		}
+		deadline := s.now() + 15*time.Second
+		if role == testbed.Stage {
+			deadline = max(deadline, resultsKeptUntil)
+		}
 		for _, n := range s.role(role) {
-			s.awaitExit(n.process, 15*time.Second, "SIGTERM with no work")
+			s.awaitExit(n.process, max(deadline-s.now(), briefly), "SIGTERM with no work")
 		}
 	}
 	s.checkAudit()

@@ -15,7 +15,7 @@ const (
 	// "After the loss of any one process, replica or machine that leaves a healthy peer", the next
 	// token comes within 5 s. It excuses nothing.
 	covered effect = "covered"
-	// A drain, a move, a join or a reset. It excuses nothing.
+	// A drain, a move, a join, a reset, or a cut that other stages bridge. It excuses nothing.
 	planned effect = "planned"
 	// "A directory member, the leader included: Nothing." "The whole directory is down, cut off or wiped: Nothing".
 	memberLost effect = "member lost"

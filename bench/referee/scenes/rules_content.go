@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // attempts yields the attempts of every request that was valid.
@@ -70,12 +71,18 @@ var (
 	interrupted = regexp.MustCompile(`^r?t*(e|fu?)?$`)
 )
 
+// http.md: "A stream that has been silent for 20 s sends a comment."
+const plainSilence = 20 * time.Second
+
 func flawIn(r *Request, a *Attempt) string {
 	var order strings.Builder
 	ids := map[string]bool{}
+	lastWord, paused := a.Answered, time.Duration(0) // a reader that has paused dates what follows too late
 	for _, e := range a.Events {
+		silence := e.At - lastWord + paused
+		lastWord, paused = e.At, paused+e.Paused
 		switch {
-		case e.Kind == commentEvent && !r.Resumable:
+		case e.Kind == commentEvent && !r.Resumable && silence < plainSilence-briefly:
 			return "a comment that was not asked for"
 		case e.Kind == commentEvent:
 			continue

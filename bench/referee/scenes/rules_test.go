@@ -15,6 +15,7 @@ type sample struct {
 	Record
 	whole, resumed, refused, bad, stalled, turnedAway *Attempt
 	held                                              *Attempt // by a gateway that is then cut off
+	commented                                         *Attempt // which cannot resume
 	kill, member, blackout, parting                   *Fault
 }
 
@@ -62,6 +63,9 @@ func goodRecord() *sample {
 	g.bad = attempt(300, 300, 400, clean, Event{Kind: errorEvent, Code: "invalid_type", Text: "stream must be true or false"})
 	request(g.bad).Bad = &Bad{Status: 400, Code: "invalid_type", Names: "stream"}
 
+	g.commented = attempt(100, 121, 200, hungUp, Event{At: at(120), Kind: commentEvent})
+	request(g.commented).Resumable = false
+
 	for i := range 2 {
 		g.Samples = append(g.Samples, Sample{at(float64(i)), []testbed.Row{{Name: "fake/r0/s0", State: "serving", PID: 10 + i, Epoch: 5 + i}}})
 	}
@@ -100,6 +104,7 @@ var spoilers = []struct {
 	{"shape", "two tokens in an event", func(g *sample) { g.whole.Events[0].Tokens = []uint16{1, 2} }},
 	{"shape", "no cursor", func(g *sample) { g.whole.Events[0].Cursor = "" }},
 	{"shape", "cursors unasked", func(g *sample) { g.Requests[0].Resumable = false }},
+	{"shape", "an early comment, unasked", func(g *sample) { g.commented.Events[0].At = at(119) }},
 	{"shape", "a chat with no role", func(g *sample) { g.Requests[0].Chat = true }},
 	{"shape", "two ids", func(g *sample) { g.whole.Events[1].ID = "other" }},
 	{"survives", "a failure early in an outage", func(g *sample) { g.stalled.Ended = at(120) }},

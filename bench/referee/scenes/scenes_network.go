@@ -113,10 +113,10 @@ func enoughHiddenResets(judged int) error {
 func gatewayLosses(s *scene) {
 	s.open(2)
 	gateway := func() *node { return pick(s, s.role(testbed.Gateway)) }
-	// The documents give 0.5 s and 5 s. One more is for noticing.
-	cutFrom := func(others []*node, refuseAfter time.Duration) func() {
+	// The documents give 0.5 s. One more is for noticing.
+	cutFrom := func(others []*node) func() {
 		return func() {
-			s.cut(gatewayCutOff, refuseAfter+3*time.Second, testbed.BothWays, one(gateway()), others).RefuseAfter = refuseAfter + time.Second
+			s.cut(gatewayCutOff, briefly+3*time.Second, testbed.BothWays, one(gateway()), others).RefuseAfter = briefly + time.Second
 		}
 	}
 	s.shuffled(
@@ -134,9 +134,12 @@ func gatewayLosses(s *scene) {
 			g, n := gateway(), s.victim()
 			s.together(func() { s.freeze(gatewayFrozen, tooLong, g) }, func() { s.move(n, stageDrainLimit) })
 		},
-		cutFrom(s.all(), briefly),
+		cutFrom(s.all()),
 		func() { s.cut(memberLost, 8*time.Second, testbed.BothWays, one(gateway()), s.role(testbed.Directory)) },
-		cutFrom(s.role(testbed.Stage), briefly), cutFrom(s.holders(s.random.IntN(stages)), 5*time.Second))
+		cutFrom(s.role(testbed.Stage)),
+		func() { // detection.md: a witness that reaches a stage "carries the gateway's link to it", so this excuses nothing
+			s.cut(planned, 8*time.Second, testbed.BothWays, one(gateway()), s.holders(s.random.IntN(stages)))
+		})
 
 	// Neither gateway can tell the stages that its clients have gone.
 	both := s.role(testbed.Gateway)
