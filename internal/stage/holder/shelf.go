@@ -176,8 +176,9 @@ func (h *Holder) tendShelf(now clock.Time) {
 	} else if len(h.remnants.shelf.list) > 0 {
 		h.takeRemnants(func(r remnant) bool { return r.handedOn && r.finished }, func(b *binding) { h.drop(b, now) })
 	}
+	handsOn := h.halting || h.draining && len(h.memory.waiting) == 0 // or they would take the memory that they have just made way for
 	h.removeShelved(func(r *shelved) bool {
-		return (r.wanted || h.draining && h.free() >= remnantOverhead+2*int64(r.Parcel.Size())) && h.bringBack(r, now)
+		return (r.wanted || handsOn && h.free() >= remnantOverhead+2*int64(r.Parcel.Size())) && h.bringBack(r, now)
 	}, now)
 }
 

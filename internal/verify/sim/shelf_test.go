@@ -135,3 +135,18 @@ func TestAResumeDoesWithoutResultsThatItsDiskHasLost(t *testing.T) {
 		s.expect(c.err == nil && len(s.problems) == 0, "%s: it ended with %v: %q", name, c.err, s.problems)
 	}
 }
+
+// The stage reads results back from its disk to hand them on, and has no peer to take them.
+func TestADrainLeavesItsMemoryToAcceptedWork(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, replicas(1), smallStages(true), oneStage)
+	for range 40 {
+		s.resumable(20).cancel()
+		s.runFor(100 * time.Millisecond)
+	}
+	s.firstStage().drain()
+	s.runFor(100 * time.Millisecond)
+	c := s.insist(850)
+	s.awaitClients()
+	s.expect(c.err == nil && c.refusals == 0 && c.longestWait < 6*time.Second, "it ended with %v, and waited %v", c.err, c.longestWait)
+}
