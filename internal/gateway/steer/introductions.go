@@ -156,7 +156,7 @@ func (s *Gateway) dropHearsay(now clock.Time) {
 		}
 		return true
 	})
-	if len(i.hearsay) < before {
+	if len(i.hearsay) < before || slices.ContainsFunc(s.view.listed, func(l *listing) bool { return s.hasLeft(l, now) }) {
 		s.settleView(now)
 	}
 }

@@ -136,13 +136,24 @@ func (s *Gateway) noteGateway(p *cells.Process) {
 	}
 }
 
-// settleView drops the holders that have no name left, and hands the rest to health and placement.
+// hasLeft reports whether a holder has no name in the view. One that has work stays while it proves a lease, since the view
+// may only lack its new name, or the directory may have been wiped. Another holder of its name comes first, and so do other weights.
+func (s *Gateway) hasLeft(l *listing, now clock.Time) bool {
+	if l.names > 0 {
+		return false
+	}
+	session := l.peer.Session()
+	works := l.peer.Bound() && session != nil && !session.Ended() && session.Unproven(now) < 0
+	return !works || s.scope.Find(l.Name) != nil || !s.view.alike(l.info)
+}
+
+// settleView drops the holders that have left, and hands the rest to health and placement.
 func (s *Gateway) settleView(now clock.Time) {
 	v := &s.view
 	s.listStrangers(now)
 	var holders []*health.Holder
 	v.listed = slices.DeleteFunc(v.listed, func(l *listing) bool {
-		l.Delisted = l.names == 0
+		l.Delisted = s.hasLeft(l, now)
 		if l.Delisted {
 			s.checks.noteLost(l, now)
 			l.Verdict = health.Gone
