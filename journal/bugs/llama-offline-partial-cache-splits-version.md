@@ -12,4 +12,4 @@
 
 **Test.** `test_a_partial_cache_is_no_version_while_the_hub_is_down`.
 
-**Cost.** An offline cache with no list of files must have, or know the absence of, three files.
+**Cost.** An offline cache with no list of files must have, or know the absence of, [the files that are read](llama-cache-lacks-template.md).

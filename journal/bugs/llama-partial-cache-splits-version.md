@@ -10,4 +10,4 @@
 
 **Test.** `test_a_partial_cache_is_no_version_while_the_hub_is_down`.
 
-**Cost.** None. Demanding word of every file that is read was rejected unbuilt, since transformers does not ask for them all. So a download that was interrupted just before a chat template can still pass.
+**Cost.** None. Demanding word of every file that is read was rejected unbuilt, since transformers does not ask for them all. That was [a wrong guess](llama-cache-lacks-template.md).

@@ -13,6 +13,8 @@ import (
 
 var (
 	marked = regexp.MustCompile(`known\.Fails\(t, "([^"]+)"`)
+	// python is how a test of an engine is marked.
+	python = regexp.MustCompile(`mark\.xfail\(.*strict=True, reason="([^"]+)"`)
 	listed = regexp.MustCompile("(?m)`([^`]+)` \\|$")
 )
 
@@ -30,11 +32,14 @@ func TestTheManualListsTheBugsThatTestsShow(t *testing.T) {
 		if err != nil || path == "bin" || entry.Name() == "node_modules" {
 			return cmp.Or(err, fs.SkipDir)
 		}
-		if !strings.HasSuffix(path, "_test.go") {
+		pattern := marked
+		if strings.HasPrefix(path, "python/llama/tests/") && strings.HasSuffix(path, ".py") {
+			pattern = python
+		} else if !strings.HasSuffix(path, "_test.go") {
 			return nil
 		}
 		source, err := fs.ReadFile(project, path)
-		tested = append(tested, names(marked, string(source))...)
+		tested = append(tested, names(pattern, string(source))...)
 		return err
 	})
 	page, readErr := fs.ReadFile(project, "README.md")

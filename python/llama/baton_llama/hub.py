@@ -28,7 +28,7 @@ READ = (
 )
 TOKENIZER_SOURCES = ("vocab.json", "merges.txt", "tokenizer.model", "tekken.json")
 # Whoever has loaded both the tokenizer and the model has asked for these.
-ALWAYS_ASKED = ("tokenizer_config.json", "tokenizer.json", "generation_config.json")
+ALWAYS_ASKED = tuple(name for name in READ if "*" not in name)
 
 
 def open_model(source: str | Path, revision: str | None) -> Folder:

@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -9,6 +10,7 @@ import httpx
 import huggingface_hub
 import pytest
 from huggingface_hub import constants
+from huggingface_hub.errors import EntryNotFoundError
 from huggingface_hub.utils._http import default_client_factory
 from tiny import make_folder
 
@@ -32,14 +34,20 @@ class Hub:
             case [] | ["revision", _]:
                 return httpx.Response(200, json={"id": NAME, "sha": self.main})
             case ["tree", commit]:
-                files = self.commits[commit].iterdir()
+                root = self.commits[commit]
+                files = {str(f.relative_to(root)): f for f in root.rglob("*") if f.is_file()}
                 entries = [
-                    {"type": "file", "path": f.name, "size": f.stat().st_size, "oid": tag(f)} for f in files
+                    {"type": "file", "path": name, "size": f.stat().st_size, "oid": tag(f)}
+                    for name, f in files.items()
                 ]
                 return httpx.Response(200, json=entries)
-            case ["resolve", revision, name]:
-                commit = self.main if revision == "main" else revision
+            case ["resolve", revision, *parts]:
+                commit, name = self.main if revision == "main" else revision, "/".join(parts)
                 file = self.commits[commit] / name
+                if not file.is_file():
+                    return httpx.Response(
+                        404, headers={"X-Repo-Commit": commit, "X-Error-Code": "EntryNotFound"}
+                    )
                 self.downloaded.append(name)
                 headers = {"X-Repo-Commit": commit, "ETag": tag(file)}
                 return httpx.Response(200, headers=headers, content=file.read_bytes())
@@ -64,6 +72,14 @@ def start_stage(revision: str | None = None) -> tuple[str, float]:
     """Return its settings and a sum of its weights."""
     model = Llama(NAME, 1, Options(revision=revision))
     return model.spec().settings, model.load(0).embedding.get_parameter("weight").sum().item()
+
+
+def fill_cache(hub: Hub, but: str = "") -> None:
+    """Ask for files one by one, as transformers does, also for some that the commit lacks."""
+    names = {file.name for file in hub.commits[NEW].iterdir() if file.is_file()}
+    for name in (names | {"added_tokens.json", "special_tokens_map.json"}) - {but}:
+        with suppress(EntryNotFoundError):
+            huggingface_hub.hf_hub_download(NAME, name, revision=NEW)
 
 
 def test_a_gateway_downloads_no_weights(hub: Hub) -> None:
@@ -100,8 +116,7 @@ def test_only_the_first_start_needs_the_network(hub: Hub) -> None:
 def test_a_cache_that_lacks_unread_files_serves_the_same_version(
     hub: Hub, monkeypatch: pytest.MonkeyPatch, offline: bool
 ) -> None:
-    for file in hub.commits[NEW].iterdir():  # one by one, as transformers does
-        huggingface_hub.hf_hub_download(NAME, file.name, revision=NEW)
+    fill_cache(hub)
     (hub.commits[NEW] / "train_results.json").write_text("{}")
     with monkeypatch.context() as patch:
         patch.setattr(constants, "HF_HUB_OFFLINE", offline)
@@ -111,17 +126,32 @@ def test_a_cache_that_lacks_unread_files_serves_the_same_version(
 
 
 @pytest.mark.parametrize("offline", [False, True])
+@pytest.mark.parametrize(
+    "unfetched",
+    ["generation_config.json", "chat_template.jinja", "added_tokens.json", "special_tokens_map.json"],
+)
 def test_a_partial_cache_is_no_version_while_the_hub_is_down(
-    hub: Hub, monkeypatch: pytest.MonkeyPatch, offline: bool
+    hub: Hub, monkeypatch: pytest.MonkeyPatch, offline: bool, unfetched: str
 ) -> None:
-    (hub.commits[NEW] / "generation_config.json").write_text("{}")
-    for file in hub.commits[NEW].iterdir():
-        if file.name != "generation_config.json":
-            huggingface_hub.hf_hub_download(NAME, file.name, revision=NEW)
+    (hub.commits[NEW] / unfetched).write_text("{}")
+    fill_cache(hub, but=unfetched)
     hub.reachable = False
     monkeypatch.setattr(constants, "HF_HUB_OFFLINE", offline)
     with pytest.raises(ValueError, match="the Hub cannot be reached"):
         start_stage(NEW)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="llama-cache-lacks-further-template")
+def test_a_cache_that_lacks_a_further_template_is_no_version(hub: Hub) -> None:
+    further = hub.commits[NEW] / "additional_chat_templates"
+    further.mkdir()
+    (further / "tool_use.jinja").write_text("{{ tools }}")
+    fill_cache(hub)
+    hub.reachable = False
+    with suppress(ValueError):
+        cached = start_stage(NEW)
+        hub.reachable = True
+        assert start_stage(NEW) == cached
 
 
 @pytest.mark.usefixtures("hub")
