@@ -15,3 +15,13 @@
 **Not chosen.** Saving a finished file again whenever it is removed would repeat every file of a collector that takes only finished ones.
 
 **Still open.** The tester's own script still fails, and `TestKnownAMoveOfTheFolderAcrossAnExitLosesLines` shows why. A gateway that has exited can save nothing again, and any file that it writes or extends after the copy is removed with the folder. Only a second copy outside the folder would last, and `baton usage` would not know where to find it.
+
+## A second attempt
+
+A real `mv` to another file system was paused while it copied, and an exit's last file was then put in the folder in three ways: under a new name, under a hidden one, and in a new read-only subfolder. Each time `mv`, run as root, exited 0 and the file was in neither place. So no name within the folder is safe. These were not built:
+
+| Option | Why not |
+| --- | --- |
+| A spare copy beside the folder, with a link to it inside | The parent is often read-only, and the link dangles on the machine that sums. Nothing says when a spare has been collected, so they would pile up |
+| The next gateway keeps the last file's lines in memory | It helps only if that starts before the removal, and in a shared folder it cannot tell which files were last |
+| The exit waits for the move | `mv` holds nothing open between files, so a move under way looks like a `cp` that has ended |
