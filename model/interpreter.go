@@ -5,7 +5,7 @@ package model
 // and a colon blames that field.
 type Interpreter interface {
 	// CheckFields refuses values that the model cannot honour. It is called before the others, for
-	// each request that has fields.
+	// each request that has fields, except for a resume whose fields have passed it at some gateway.
 	CheckFields(fields Fields) error
 	// EncodeRequest takes the place of EncodeChat.
 	EncodeRequest(messages []ChatMessage, fields Fields) ([]Token, error)

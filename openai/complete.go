@@ -136,6 +136,10 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 		err = errOldHTTP
 	}
 	if err == nil {
+		c.Client, c.Cursor = slot.account.client, r.Header.Get(cursorHeader)
+		err = s.checkPackedFields(c, s.tokenizerFor(r.Context(), asker))
+	}
+	if err == nil {
 		c.Stays = r.Header.Get(startHeader) == "stay"
 		asker.Movable, asker.Stranded = c.Resumable && !c.Stays, s.peers.areDown
 		err = c.openReader(&s.spec, s.tokenizerFor(r.Context(), asker))
@@ -166,15 +170,15 @@ func (s *Server) mayRead(account *account) error {
 
 // start starts the generation of a request that has been read, perhaps with what is reserved for resumes.
 func (s *Server) start(c *completion, r *http.Request, account *account, usedReserve bool) (err error) {
-	c.Client, c.ClientName, c.Weight = account.client, account.name, account.weight
+	c.ClientName, c.Weight = account.name, account.weight
 	c.Contested = !account.alone
-	c.RequestID, c.Cursor = requestID(r), r.Header.Get(cursorHeader)
+	c.RequestID = requestID(r)
 	c.Tier = c.tierUnder(account)
 	c.Caller = baton.TraceContext{TraceParent: r.Header.Get("Traceparent"), TraceState: r.Header.Get("Tracestate")}
 	c.Ticket, c.FirstTry = r.Header.Get(ticket.Header), r.Header.Get(ticket.FirstHeader) != ""
 	c.KeepsStartCursor = r.Header.Get(startHeader) == "keep"
 	if c.Resumable || c.Cursor != "" {
-		c.Format, c.Stops = c.format(s.spelling()), true
+		c.Format, c.Stops = c.format(s.spelling(), c.parses()), true
 	}
 	switch {
 	case account.revoked && !s.gateway.Continues(c.Request):

@@ -67,7 +67,7 @@ var modelFields = []modelField{
 
 // readFields takes the model's fields out of a request.
 func (r *request) readFields(f *fields, spec *model.Spec, tokenizer model.Tokenizer) {
-	interpreter, interprets := tokenizer.(model.Interpreter)
+	_, interprets := tokenizer.(model.Interpreter)
 	if !r.chat {
 		renameLogprobs(f)
 	}
@@ -105,9 +105,20 @@ func (r *request) readFields(f *fields, spec *model.Spec, tokenizer model.Tokeni
 		return
 	}
 	f.fail(r.checkFields(f, taken, spec))
-	if interprets && f.err == nil {
-		f.fail(refusalOf(interpreter.CheckFields(r.Sampling.Fields), longest(taken), spec))
+	r.unchecked = longest(taken)
+	if f.err == nil && (f.members[packedField] == nil || string(f.members[packedField]) == "null" || r.onlyCounts) {
+		f.fail(r.showFields(spec, tokenizer))
 	}
+}
+
+// showFields has the model check the fields, unless it has done so.
+func (r *request) showFields(spec *model.Spec, tokenizer model.Tokenizer) error {
+	interpreter, interprets := tokenizer.(model.Interpreter)
+	blamed := r.unchecked
+	if r.unchecked = ""; blamed == "" || !interprets {
+		return nil
+	}
+	return refusalOf(interpreter.CheckFields(r.Sampling.Fields), blamed, spec)
 }
 
 // checkFields looks at their size first, since all else can cost far more.

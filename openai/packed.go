@@ -26,6 +26,20 @@ func (s *Server) sendsPrompt(c *completion, r *http.Request) bool {
 	return queued && c.Resumable && !c.packed && r.Header.Get(promptHeader) == "keep"
 }
 
+// checkPackedFields spares the engine the fields that a signed cursor covers, since they passed when it was issued.
+func (s *Server) checkPackedFields(c *completion, tokenizer model.Tokenizer) error {
+	if c.unchecked == "" {
+		return nil
+	}
+	request := c.Request
+	for _, parsed := range []bool{false, true} { // only the engine knows, and it must not get unchecked fields
+		if request.Format = c.format(s.spelling(), parsed); s.gateway.Continues(request) {
+			return nil
+		}
+	}
+	return c.showFields(&s.spec, tokenizer)
+}
+
 // promptLines returns the prompt's tokens as varints in base64, over some lines. An empty one ends them.
 // If there are stop strings, the vocabulary's size follows, and then the tokens that they name.
 func (r *request) promptLines(spec *model.Spec) (dst []byte) {

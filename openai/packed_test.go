@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"context"
 	"net/http"
 	"regexp"
 	"strings"
@@ -53,4 +54,35 @@ func TestAPackedPromptBringsItsStopTokens(t *testing.T) {
 	sent.Prompt = []model.Token{1, 2}
 	prompt, err := got.unpackPrompt(quote(strings.Fields(string(sent.promptLines(&spec)))[1]), &spec)
 	wantSame(t, []any{prompt, got.readStopTokens(&fields{}, &spec, nil), err}, []any{sent.Prompt, sent.stopTokens, nil})
+}
+
+// checking is a queued tokenizer that counts the checks of fields.
+type checking struct {
+	queued
+	model.Interpreter
+	checks *atomic.Int32
+}
+
+func (c checking) For(context.Context, model.Asker) model.Tokenizer { return c }
+
+func (c checking) CheckFields(fields model.Fields) error {
+	c.checks.Add(1)
+	return c.Interpreter.CheckFields(fields)
+}
+
+func TestOnlyTheFieldsThatItsCursorCoversSpareAPackedResumeTheEngine(t *testing.T) {
+	t.Parallel()
+	c, checks := newCluster(t).start(1), new(atomic.Int32)
+	c.tokenizer = checking{queued{Tokenizer: c.tokenizer, wait: func(model.Asker, string) error { return nil }}, c.model.(model.Interpreter), checks}
+	f := c.front()
+	const members = resumableEight + `,"presence_penalty":%v`
+	first := f.post(askf(members, 1), promptHeader, "keep")
+	cursor, packed := first.Header.Get(startHeader), regexp.MustCompile(`^prompt: (\S+)\n`).FindStringSubmatch(first.body())[1]
+	wantSame(t, checks.Swap(0), int32(1))
+
+	const resume = members + `,"prompt":null,"packed_prompt":%v`
+	wantSame(t, len(f.post(askf(resume, 1, packed), cursorHeader, cursor).events()), 8+2)
+	wantSame(t, checks.Swap(0), int32(0))
+	f.post(askf(resume, 2, packed), cursorHeader, cursor).wantError(http.StatusBadRequest, "invalid_request")
+	wantSame(t, checks.Swap(0), int32(1))
 }

@@ -43,9 +43,9 @@ var parsedFields = []string{"tools", "response_format", "reasoning_effort", "cha
 
 // format is what a cursor must cover, beside the request, for the text to go on rightly. A parser that no
 // field asked for is the model's own choice, which may differ between versions with the same settings.
-func (c *completion) format(spelling string) string {
+func (c *completion) format(spelling string, parsed bool) string {
 	format := fmt.Sprintf("%q %s", c.stops, spelling)
-	if c.parses() && c.Sampling.Fields.Only(parsedFields) == "" {
+	if parsed && c.Sampling.Fields.Only(parsedFields) == "" {
 		format += " parsed"
 	}
 	return format

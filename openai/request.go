@@ -30,6 +30,7 @@ type request struct {
 	hasNames        bool       // some message has a name
 	packed          bool       // the prompt came as the tokens that an earlier stream gave
 	packedStops     bool       // and stopTokens came with it
+	unchecked       string     // the longest of the model's fields, while the model has yet to check them
 	ceiling         baton.Tier // the highest that it allows
 	namesTier       bool
 	logprobs        bool

@@ -12,4 +12,4 @@
 
 **Cost.** A gateway of 95bd87c2 rejects such a packed prompt, and the client then sends the text.
 
-**What is left.** The engine still checks a resume's declared fields. Skipping that is safe only for a signed cursor, and the signature is checked later.
+**What is left.** A resume's declared fields needed [a fix of their own](packed-resume-waits-for-fields.md).

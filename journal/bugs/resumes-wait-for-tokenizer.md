@@ -12,7 +12,7 @@
 
 **Cost.** With an `--engine`, each such stream carries its prompt back, at up to 4 bytes a token for the usual vocabularies, and the proxy keeps that beside the body.
 
-**Still open.** A client that resumes with text waits as before, which `TestTheResumesOfALostGatewayAreTokenizedInTime` shows, marked as a known issue. A resume's fields, stop strings and parser still take short calls in the line, so they wait for an engine that hangs. These were considered for text:
+**Still open.** A client that resumes with text waits as before, which `TestTheResumesOfALostGatewayAreTokenizedInTime` shows, marked as a known issue. A resume's parser still needs an engine. These were considered for text:
 
 - Sharing resumes with the process for long prompts would halve the wait at best, and put them behind prompts that take seconds.
 - More tokenizers, started when the line is long, come late if the engine takes seconds to start. Kept ready, each costs an engine's memory on every gateway. An engine behind a socket may not serve them in parallel.
