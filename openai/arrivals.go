@@ -2,7 +2,9 @@ package openai
 
 import (
 	"container/list"
+	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,15 +45,23 @@ func (a *arrivals) longestWait() time.Duration {
 	return time.Since(a.waiting.Front().Value.(arrival).at)
 }
 
-// marks returns those of all the requests, or nil if there are too many to list.
-func (a *arrivals) marks() (marks []uint32) {
+// marks returns those that leave one remainder when divided by parts, or nil if even they are too many to list.
+// In a crowd the remainder is random, so that every request is soon spoken of.
+func (a *arrivals) marks() (marks []uint32, part, parts uint32) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.waiting.Len() > maxMarks {
-		return nil
+	if parts = 1; a.waiting.Len() > maxMarks {
+		parts = uint32(2 * a.waiting.Len() / maxMarks)
 	}
+	marks, part = []uint32{}, rand.Uint32N(parts)
 	for entry := a.waiting.Front(); entry != nil; entry = entry.Next() {
-		marks = append(marks, entry.Value.(arrival).mark)
+		mark := entry.Value.(arrival).mark
+		if mark%parts != part || slices.Contains(marks, mark) {
+			continue
+		}
+		if marks = append(marks, mark); len(marks) > maxMarks {
+			return nil, part, parts
+		}
 	}
-	return marks
+	return marks, part, parts
 }

@@ -90,8 +90,9 @@ func (p *pulses) latest() []byte {
 		p.line = fmt.Appendf(nil, `{"ready":%t,"serving":%t,"draining":%t,"live":%d,%s`,
 			pulse.Ready, pulse.Serving, pulse.Draining, pulse.Live, p.model)
 		if waited := p.arrivals.longestWait() / time.Second; waited > 0 {
-			marks, _ := json.Marshal(p.arrivals.marks()) // numbers cannot fail
-			p.line = fmt.Appendf(p.line, `,"waited":%d,"waiting":%s`, waited, marks)
+			marks, part, parts := p.arrivals.marks()
+			list, _ := json.Marshal(marks) // numbers cannot fail
+			p.line = fmt.Appendf(p.line, `,"waited":%d,"waiting":%s,"part":%d,"parts":%d`, waited, list, part, parts)
 		}
 		if pulse.Share.Serial > 0 {
 			p.line = fmt.Appendf(p.line, `,"share_serial":%d`, pulse.Share.Serial)

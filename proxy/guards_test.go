@@ -11,7 +11,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
 	"runtime"
 	"strings"
 	"sync"
@@ -20,7 +19,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/known"
+	"fernhollow.example/baton/internal/base/ticket"
 )
 
 func TestAStrangersLargeBodyIsNotRead(t *testing.T) {
@@ -200,12 +199,12 @@ func TestAPlainStreamThatWaitsSendsComments(t *testing.T) {
 func losingBesideUploads(t *testing.T, uploads int) (proxy string) {
 	t.Helper()
 	d := newDirect(t, 0)
-	for range uploads {
+	for i := range uploads {
 		upload, err := net.Dial("tcp", d.Addr().String())
 		must(t, err)
 		t.Cleanup(func() { _ = upload.Close() })
 		go func() {
-			_, err := fmt.Fprint(upload, "POST /v1/completions HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9999\r\n\r\n")
+			_, err := fmt.Fprintf(upload, "POST /v1/completions HTTP/1.1\r\nHost: localhost\r\n%s: %d\r\nContent-Length: 9999\r\n\r\n", ticket.Header, i)
 			for ; err == nil; time.Sleep(100 * time.Millisecond) {
 				_, err = fmt.Fprint(upload, " ")
 			}
@@ -231,14 +230,10 @@ func TestAnotherClientsSlowUploadDoesNotPassForWorkOnALostRequest(t *testing.T) 
 	}
 }
 
-// With over 64 requests waiting, the pulse lists none, and any of them might be this one. It should move after 5 s.
-func TestKnownACrowdOfSlowUploadsPassesForWorkOnALostRequest(t *testing.T) {
-	client := http.Client{Timeout: 8 * time.Second}
-	reply, err := client.Post(losingBesideUploads(t, 65)+"/v1/completions", "application/json", strings.NewReader(ask(prompt)))
-	if err == nil {
-		must(t, reply.Body.Close())
-	} else if !os.IsTimeout(err) {
-		t.Fatal(err)
+// With over 64 requests waiting, each line of the pulse lists only a part of them.
+func TestACrowdOfSlowUploadsDoesNotPassForWorkOnALostRequest(t *testing.T) {
+	proxy, began := losingBesideUploads(t, 65), time.Now()
+	if got := post(t, proxy, ask(prompt)); got.status != http.StatusOK || time.Since(began) > bodyTimeout/2 {
+		t.Errorf("after %v, got %s", time.Since(began), got)
 	}
-	known.Fails(t, "upload-crowd-holds-lost-request", err)
 }

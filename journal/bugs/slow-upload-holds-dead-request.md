@@ -10,8 +10,8 @@
 
 **Test.** `TestAnotherClientsSlowUploadDoesNotPassForWorkOnALostRequest`.
 
-**Cost.** Up to 700 bytes in a line of the pulse, while some request has waited a second. With over 64 waiting, the pulse lists none, and age decides as before.
+**Cost.** Up to 700 bytes in a line of the pulse, while some request has waited a second.
 
-**Still open,** as `upload-crowd-holds-lost-request`. A request that is lost in such a crowd waits for it to clear: `TestKnownACrowdOfSlowUploadsPassesForWorkOnALostRequest`.
+A crowd of over 64 needed [another fix](upload-crowd-holds-lost-request.md).
 
 **What was rejected.** An interim 1xx answer would be exact, but not every load balancer passes one on.

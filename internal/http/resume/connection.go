@@ -100,15 +100,16 @@ func (c *connection) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// waitsInLine reports whether the gateway says that it is working on this request or, in a crowd, on one of about its age.
-// Sending it again would only lose its place, or its upload.
+// waitsInLine reports whether the gateway says that it is working on this request or, if its last line
+// leaves that open, on one of about its age. Sending it again would only lose its place, or its upload.
 func (c *connection) waitsInLine() bool {
 	g := c.gateway
 	if c.answered.Load() || g.state != beating {
 		return false
 	}
-	listed := g.beat.Waiting == nil || slices.Contains(g.beat.Waiting, c.mark.Load())
-	return listed && g.beat.Waited > 0 && time.Duration(g.beat.Waited)*time.Second >= c.quiet/2
+	mark := c.mark.Load()
+	absent := g.beat.Waiting != nil && mark%max(g.beat.Parts, 1) == g.beat.Part && !slices.Contains(g.beat.Waiting, mark)
+	return !absent && g.beat.Waited > 0 && time.Duration(g.beat.Waited)*time.Second >= c.quiet/2
 }
 
 // countSilence is called at every tick.

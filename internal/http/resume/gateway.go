@@ -40,8 +40,10 @@ type beat struct {
 	Live     int  `json:"live"`
 	// Waited is how many seconds the gateway has had the oldest request that it has yet to answer.
 	Waited int `json:"waited"`
-	// Waiting then has the marks of all such requests' tickets. It is nil if they are a crowd.
+	// Waiting, unless it is nil, has those marks of such requests' tickets that leave Part when divided by Parts.
 	Waiting []uint32 `json:"waiting"`
+	Part    uint32   `json:"part"`
+	Parts   uint32   `json:"parts"`
 	served
 	liveShare
 }

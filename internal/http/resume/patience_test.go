@@ -47,6 +47,16 @@ func TestARequestThatItsGatewayIsWorkingOnIsNotSentAgain(t *testing.T) {
 	}
 }
 
+func TestALineOfThePulseDeniesOnlyTheRequestsOfItsPart(t *testing.T) {
+	g := &gateway{state: beating, beat: beat{Waited: 9, Waiting: []uint32{4}, Part: 1, Parts: 3}}
+	for mark, want := range map[uint32]bool{4: true, 5: true, 7: false} {
+		c := &connection{gateway: g}
+		if c.mark.Store(mark); c.waitsInLine() != want {
+			t.Errorf("whether %d may be in line is %v", mark, !want)
+		}
+	}
+}
+
 func TestAStreamThatEveryGatewayCutsBeforeATokenEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFake()
