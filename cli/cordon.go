@@ -88,10 +88,15 @@ func checkCordon(report status.Report, census control.Census, place control.Plac
 	if len(report.At(place))+len(census.There)+len(census.Expected)+len(census.Vanished) == 0 {
 		return fmt.Errorf("%w; --force cordons it anyway", unknownPlace(report, place))
 	}
-	if last := report.WithoutPeers(census.Unheard, place).LastAt(place, controls); len(last) > 0 {
+	if last := asFound(report, census, place).LastAt(place, controls); len(last) > 0 {
 		return errLast(place, last[0])
 	}
 	return nil
+}
+
+// asFound gives the benefit of any doubt to the processes at the place, and to none of their peers.
+func asFound(report status.Report, census control.Census, place control.Place) status.Report {
+	return report.WithoutPeers(census.Unheard, place).WithAbsent(slices.Concat(census.Absent, census.Vanished))
 }
 
 func errLast(place control.Place, job string) error {

@@ -10,6 +10,7 @@ import (
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/operate/control"
+	"fernhollow.example/baton/internal/roster"
 )
 
 type drainCommand struct {
@@ -47,7 +48,7 @@ func (c *drainCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if census, err = c.checkPeers(ctx, target); err != nil { // one may have died during the wait
 		return fmt.Errorf("%s stays cordoned, and nothing there was ended: %w", c.place(), err)
 	}
-	if err := drainAll(ctx, target, newest(processes, census.There), stdout); err != nil {
+	if err := errors.Join(drainAll(ctx, target, newest(processes, census.There), stdout), checkReached(census)); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(stdout, "%s is drained, and stays cordoned until \"baton uncordon --%s\"\n", c.place(), c.place())
@@ -64,10 +65,19 @@ func (c *drainCommand) checkPeers(ctx context.Context, target *target) (control.
 	if err != nil {
 		return census, err
 	}
-	if last := report.WithoutPeers(census.Unheard, c.place()).OnlyAt(c.place()); len(last) > 0 {
+	if last := asFound(report, census, c.place()).OnlyAt(c.place()); len(last) > 0 {
 		return census, errLast(c.place(), last[0])
 	}
 	return census, nil
+}
+
+// checkReached names the processes that could not be ended, and would come back with their machines.
+func checkReached(census control.Census) (failures error) {
+	for _, process := range census.Vanished {
+		info, _ := roster.Decode(process)
+		failures = errors.Join(failures, fmt.Errorf("%s was not ended, and host %s may only be paused or cut off; if it is off, add --force", process.Name, info.Host))
+	}
+	return failures
 }
 
 // newest returns the last process that was seen at each address. One that wakes from a pause becomes a new instance.

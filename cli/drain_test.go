@@ -2,7 +2,11 @@ package cli
 
 import (
 	"bytes"
+	"context"
+	"fmt"
+	"net"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,6 +17,7 @@ import (
 	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/transport"
 	"fernhollow.example/baton/transport/tcp"
 )
 
@@ -45,6 +50,51 @@ func TestAListedPeerThatDoesNotAnswerIsNoReplica(t *testing.T) {
 func TestAHostThatHasVanishedIsNotCalledEmpty(t *testing.T) {
 	census := control.Census{Vanished: []directory.Record{{Name: "gateway/0"}}}
 	must(t, checkCordon(status.Report{}, census, control.Place{Host: "a"}, control.Controls{}))
+}
+
+// lapsing is a directory that still has word of a holder whose lease has run out.
+type lapsing struct {
+	directory.Directory
+	holder directory.Record
+}
+
+func (l lapsing) Lapsed(context.Context) ([]directory.Entry, error) {
+	return []directory.Entry{{Record: l.holder}}, nil
+}
+
+// cutOff is a network in which one address cannot be reached.
+type cutOff struct{ transport.Transport }
+
+const nowhere = "nowhere:1"
+
+func (c cutOff) Dial(ctx context.Context, address string) (transport.Conn, error) {
+	if address == nowhere {
+		return nil, &net.OpError{Op: "dial", Err: syscall.EHOSTUNREACH}
+	}
+	return c.Transport.Dial(ctx, address)
+}
+
+func TestALapsedStageCountsAtItsHostUnlessItHasEnded(t *testing.T) {
+	t.Parallel()
+	paused, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer paused.Close()
+	place, stage := control.Place{Host: "a"}, roster.Info{Role: roster.Stage, Host: "a"}
+	for address, want := range map[string]string{paused.Addr().String(): "has the last", nowhere: "has the last", "127.0.0.1:0": "nothing runs"} {
+		names := lapsing{memory.New(time.Minute), directory.Record{Name: "m/r0/s0", Address: address, Instance: 1, Meta: stage.Encode()}}
+		census, err := control.AskAll(t.Context(), names, cutOff{tcp.New(tcp.Config{})}, control.Question{Place: place})
+		must(t, err)
+		if err := checkCordon(status.Report{}, census, place, control.Controls{}); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("at %s, with no peer: %v", address, err)
+		}
+		withPeer := status.Report{Endpoints: []status.Process{{State: status.Serving, Host: "b"}}}
+		if err := checkCordon(withPeer, census, place, control.Controls{}); (err == nil) != (want == "has the last") {
+			t.Errorf("at %s, with a peer: %v", address, err)
+		}
+		if err := checkReached(census); (err != nil) != (address == nowhere) {
+			t.Errorf("at %s, a drain ends with %v", address, err)
+		}
+	}
 }
 
 // onLine is a command's output. It acts when a line with some text is written.

@@ -13,7 +13,7 @@ Gateways remember for an hour whose lease ran out, and tell the command. They kn
 | A lapsed process | Counts |
 | --- | --- |
 | Takes the connection, and does not answer | Always |
-| Cannot be reached, nor can any other on its host | If it is a gateway, unless the command has `--force`. A lapsed stage has no work |
+| Cannot be reached, nor can any other on its host | If it is a gateway, unless the command has `--force`. A lapsed stage has no work, and counts [only for a drain](drain-calls-cut-off-stage-host-drained.md) |
 | Cannot be reached, while its host answers | No: only its address has gone, as a pod's does |
 
 **Tests.** `TestASilentProcessIsExpectedBeyondItsLeaseUntilItHasEnded`, `TestAProcessWhoseLeaseRanOutBeforeTheCommandCountsUnlessItHasEnded`, `TestAnOnlyGatewayThatWasPausedBeforeTheCommandCounts` and `TestOnlyALeaseThatRanOutIsRememberedUntilItsAddressIsListedAgain`. The expected failure that they replace had released its lease, which only a process that leaves does.

@@ -74,8 +74,10 @@ type Census struct {
 	Unheard []directory.Record
 	// Expected are the processes at the place that were asked, and are not known to have ended.
 	Expected []directory.Record
-	// Vanished are the gateways at the place that are silent since their whole machine cannot be reached.
+	// Vanished are the lapsed processes at the place whose whole machine cannot be reached. Only the gateways are Silent.
 	Vanished []directory.Record
+	// Absent are the others there that are listed and silent, or have lapsed, and may yet serve again.
+	Absent []directory.Record
 
 	question Question
 	via      transport.Transport
@@ -168,7 +170,11 @@ func (c *Census) spread(ctx context.Context, next, expected, lapsed []directory.
 			r.from, mayRun = lapsed[i], r.hangs() // a link tells of neither host nor zone
 			if r.isUnreachable() && !r.showsEnd(replies) {
 				vanished = append(vanished, r)
+			} else if !r.isUnreachable() { // one that has woken answers before it is listed again
+				c.Absent = append(c.Absent, r.from)
 			}
+		} else if info, _ := roster.Decode(r.from); r.err != nil && !r.showsEnd(replies) && c.question.Has(info.Host, info.Zone) {
+			c.Absent = append(c.Absent, r.from)
 		}
 		c.add(r, serves[r.from.Instance] || mayRun && !r.showsEnd(replies))
 	}
@@ -184,8 +190,10 @@ func (c *Census) doubt(vanished []reply) {
 			theirs, _ := roster.Decode(other)
 			return theirs.Host == info.Host
 		})
-		if info.Role == roster.Gateway && !hostAnswers && !c.question.VanishedAreOff {
-			c.Vanished = append(c.Vanished, r.from)
+		if hostAnswers || c.question.VanishedAreOff {
+			continue
+		}
+		if c.Vanished = append(c.Vanished, r.from); info.Role == roster.Gateway { // a lapsed stage has no work
 			c.Silent = append(c.Silent, fmt.Errorf("host %s may only be paused or cut off; if it is off, add --force: %w", info.Host, r.err))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/operate/control"
+	"fernhollow.example/baton/internal/roster"
 )
 
 // Obey adds the operators' controls, and marks the processes that they cordon.
@@ -30,6 +31,28 @@ func (r Report) WithoutPeers(peers []directory.Record, place control.Place) Repo
 			slices.ContainsFunc(peers, func(peer directory.Record) bool { return peer.Address == p.Address && peer.Epoch.Number == p.Epoch })
 	}
 	r.Gateways, r.Endpoints = slices.DeleteFunc(slices.Clone(r.Gateways), isOut), slices.DeleteFunc(slices.Clone(r.Endpoints), isOut)
+	return r
+}
+
+// WithAbsent counts some processes as serving, if they are out only since they are silent or unlisted. One may just be paused.
+func (r Report) WithAbsent(absent []directory.Record) Report {
+	r.Gateways, r.Endpoints = slices.Clone(r.Gateways), slices.Clone(r.Endpoints)
+	for _, record := range absent {
+		info, _ := roster.Decode(record)
+		rows := &r.Endpoints
+		if info.Role == roster.Gateway {
+			rows = &r.Gateways
+		}
+		*rows = slices.DeleteFunc(*rows, func(p Process) bool {
+			return p.Address == record.Address && (p.State == Lapsed || p.State == Unreachable)
+		})
+		leaves := info.Draining && !r.Controls.Cordoned(info.Host, info.Zone)
+		if !leaves && !slices.ContainsFunc(*rows, func(p Process) bool { return p.Address == record.Address }) {
+			*rows = append(*rows, Process{
+				State: Serving, Host: info.Host, Zone: info.Zone, Address: record.Address, Stage: info.Stage, Model: info.Model, ModelName: info.ModelName,
+			})
+		}
+	}
 	return r
 }
 
