@@ -54,15 +54,18 @@ type Chronicle struct {
 	incarnation uint64
 	events      map[eventKey]revised[Event]
 	tenants     map[string]revised[Tenant]
-	// newcomers has when each present holder arrived, if it took nobody's place.
+	// newcomers has when each present holder arrived, if it took nobody's place. The time is zero if that is unknown.
 	newcomers map[string]time.Time
+	// saved has the holders of the saved past. Some may have been dead at foundAt, when the directory's first listing came.
+	saved   map[directory.Epoch]bool
+	foundAt time.Time
 }
 
 // New returns an empty chronicle.
 func New() *Chronicle {
 	return &Chronicle{
 		changed: make(chan struct{}, 1), events: map[eventKey]revised[Event]{}, tenants: map[string]revised[Tenant]{},
-		newcomers: map[string]time.Time{},
+		newcomers: map[string]time.Time{}, saved: map[directory.Epoch]bool{},
 	}
 }
 

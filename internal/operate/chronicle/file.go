@@ -116,6 +116,7 @@ func ForgetProcesses(dir string) (err error) {
 // load also removes old files, of any cluster.
 func (c *Chronicle) load(dir string, now time.Time) error {
 	files, err := os.ReadDir(dir)
+	var saved []Tenant
 	for _, file := range files {
 		if !ownFile.MatchString(file.Name()) {
 			continue
@@ -127,21 +128,23 @@ func (c *Chronicle) load(dir string, now time.Time) error {
 			_ = os.Remove(path) // it is tried again at the next start
 		case !strings.HasSuffix(path, ".json"):
 		case strings.HasPrefix(file.Name(), c.clusterPrefix()):
-			err = errors.Join(err, c.loadFile(path, info.ModTime(), now))
+			tenants, failure := c.loadFile(path, info.ModTime(), now)
+			saved, err = append(saved, tenants...), errors.Join(err, failure)
 		default:
 			c.loadEarlierIncarnation(path, now)
 		}
 	}
+	c.welcome(saved)
 	return err
 }
 
-func (c *Chronicle) loadFile(path string, savedAt, now time.Time) error {
+func (c *Chronicle) loadFile(path string, savedAt, now time.Time) ([]Tenant, error) {
 	excerpt, err := readExcerpt(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	c.Merge(excerpt.afterItsGateway(savedAt, c.drains), now)
-	return nil
+	return excerpt.Tenants, nil
 }
 
 // loadEarlierIncarnation takes only the events, since the directory has forgotten the processes. It passes over another cluster's file.

@@ -40,6 +40,14 @@ func (r *Recorder) Watch(holders []baton.HolderView, at time.Time) {
 	}
 }
 
+// SeesServing reports whether a stage served when the gateway last looked.
+func (r *Recorder) SeesServing(stage Tenant) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	last, found := r.ailments[stage.Name]
+	return found && last == ailment{term: stage.Epoch.Number}
+}
+
 // SetDivided says whether the fleet has several cells. A stage's loss is then left to the gateways of its own.
 func (r *Recorder) SetDivided(divided bool) {
 	r.mu.Lock()
@@ -70,6 +78,9 @@ func (r *Recorder) lose(tenant Tenant, cost Cost, at time.Time) {
 		event.Cost.Cut, event.Cost.Held = event.Cost.Cut+cost.Cut, event.Cost.Held+cost.Held
 		r.chronicle.excuseIfSucceeded(tenant, at)
 		return
+	}
+	if r.ailments[tenant.Name].term != subject.Term && r.chronicle.mayHaveBeenFoundDead(tenant, at) { // and it has not served since
+		defer r.chronicle.excuseIfSucceeded(tenant, time.Time{})
 	}
 	if r.divided && at.Sub(r.listedAt[tenant.Name]) > leaseLag {
 		r.chronicle.excuseIfSucceeded(tenant, at)

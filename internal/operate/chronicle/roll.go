@@ -53,6 +53,10 @@ func (c *Chronicle) put(tenant Tenant) {
 func (c *Chronicle) Apply(changes []directory.Change, now time.Time) (lost []Tenant) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	isFirst := c.foundAt.IsZero()
+	if isFirst {
+		c.foundAt = now
+	}
 	for _, change := range changes {
 		known, found := c.tenants[change.Name]
 		last := known.value
@@ -66,7 +70,10 @@ func (c *Chronicle) Apply(changes []directory.Change, now time.Time) (lost []Ten
 		}
 		info, ok := roster.Decode(change.Record)
 		if ok && !change.Gone && change.Name == roster.PublicName(change.Name) {
-			if !found || last.departed() && last.Excused && last.GoneAt < now.UnixMilli() {
+			isBack := change.Epoch.Incarnation != last.Epoch.Incarnation && info.Host == last.Host && info.PID == last.PID // from a wipe
+			if isFirst {
+				c.newcomers[change.Name] = time.Time{}
+			} else if !found || last.departed() && last.Excused && last.GoneAt < now.UnixMilli() && !isBack {
 				c.newcomers[change.Name] = now
 			}
 			// After a restart of the directory, releases up to protocol 3 get an incarnation of their own.
@@ -124,6 +131,37 @@ func (c *Chronicle) excuseIfSucceeded(lost Tenant, failedAt time.Time) {
 	defer c.mu.Unlock()
 	for name := range c.newcomers {
 		c.excuseFor(name, lost, failedAt)
+	}
+}
+
+// mayHaveBeenFoundDead reports whether a lease that ends at a time may have outlasted its process since before the first listing.
+func (c *Chronicle) mayHaveBeenFoundDead(lost Tenant, at time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.saved[lost.Epoch] && at.Sub(c.foundAt) <= leaseLag
+}
+
+// welcome takes all that the saved past has. The other holders have come while no gateway looked, and may stand in for the missing.
+func (c *Chronicle) welcome(saved []Tenant) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(saved) == 0 {
+		return
+	}
+	for _, tenant := range saved {
+		c.saved[tenant.Epoch] = true
+	}
+	missing := c.selectTenants(Tenant.missing)
+	for name, arrivedAt := range c.newcomers {
+		if c.saved[c.tenants[name].value.Epoch] {
+			continue
+		}
+		if arrivedAt.IsZero() {
+			c.newcomers[name] = c.foundAt
+		}
+		for _, lost := range missing {
+			c.excuseFor(name, lost, time.UnixMilli(lost.GoneAt))
+		}
 	}
 }
 

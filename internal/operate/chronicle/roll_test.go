@@ -1,34 +1,79 @@
 package chronicle
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
+	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/verify/known"
 )
 
+func stageOnHost(name string, epoch uint64) directory.Change {
+	info := roster.Info{Role: roster.Stage, Host: "a"}
+	return directory.Change{Record: directory.Record{Name: name, Epoch: directory.Epoch{Number: epoch}, Meta: info.Encode()}}
+}
+
+// restarted returns a gateway that finds a listing, and then the file of a predecessor that had seen some holders.
+func restarted(t *testing.T, seen []directory.Change, listing ...directory.Change) gateway {
+	t.Helper()
+	dir, before, c := t.TempDir(), New(), New()
+	before.Apply(seen, at(0))
+	g := gateway{NewRecorder(c), c, "gateway/0"}
+	err := before.save(dir, g.name)
+	now := time.Now().Add(time.Second)
+	g.Apply(listing, now)
+	if err := errors.Join(err, c.load(dir, now)); err != nil {
+		t.Fatal(err)
+	}
+	return g
+}
+
+func (g gateway) seesSoon(changes ...directory.Change) {
+	g.sees(g.foundAt.Sub(origin).Seconds()+5, changes...)
+}
+
 // After a power loss no gateway has seen the stage fail, and its successor comes while its old name is still listed.
-func TestKnownAStageThatIsBackBeforeItsOldLeaseEndsStaysMissing(t *testing.T) {
-	stage := func(name string, epoch uint64) directory.Change {
-		info := roster.Info{Role: roster.Stage, Host: "a"}
-		return directory.Change{Record: directory.Record{Name: name, Epoch: directory.Epoch{Number: epoch}, Meta: info.Encode()}}
+func TestAStageThatIsBackBeforeItsOldLeaseEndsIsNotMissing(t *testing.T) {
+	old, successor := stageOnHost("m/r0/s0", 1), stageOnHost("m/r1/s0", 2)
+	past := []directory.Change{old}
+	restarted(t, past, successor).expectMissing(t)
+
+	g := restarted(t, past, old, successor)
+	g.seesSoon(gone(old.Name))
+	g.expectMissing(t)
+
+	g = restarted(t, past, old)
+	g.seesSoon(successor, gone(old.Name))
+	g.expectMissing(t)
+}
+
+func TestAStageThatRanBesideAnotherDoesNotStandInForIt(t *testing.T) {
+	lost, sibling := stageOnHost("m/r0/s0", 1), stageOnHost("m/r1/s0", 2)
+	past := []directory.Change{lost, sibling}
+	restarted(t, past, sibling).expectMissing(t, lost.Name)
+
+	g := restarted(t, past, lost, sibling)
+	g.seesSoon(gone(lost.Name))
+	g.expectMissing(t, lost.Name)
+
+	g = restarted(t, past[:1], lost, sibling)
+	g.Watch([]baton.HolderView{{Name: lost.Name, Epoch: 1, State: "serving"}}, g.foundAt)
+	g.seesSoon(gone(lost.Name))
+	g.expectMissing(t, lost.Name)
+}
+
+// With no saved past, a successor in the first listing looks like a stage that ran beside the old one.
+func TestKnownAStageThatIsBackBeforeAGatewayWithNoPastStaysMissing(t *testing.T) {
+	old := stageOnHost("m/r0/s0", 1)
+	g := restarted(t, nil, old, stageOnHost("m/r1/s0", 2))
+	g.seesSoon(gone(old.Name))
+	var verdict error
+	if lost := g.Missing(); len(lost) > 0 {
+		verdict = fmt.Errorf("%s is missing", lost[0].Name)
 	}
-	missing := func(changes ...directory.Change) error {
-		g := newGateway(0)
-		for i, change := range changes {
-			g.sees(float64(i+1), change)
-		}
-		g.second(60, 0, 0)
-		if lost := g.Missing(); len(lost) > 0 {
-			return fmt.Errorf("%s is missing", lost[0].Name)
-		}
-		return nil
-	}
-	old, successor := stage("m/r0/s0", 1), stage("m/r1/s0", 2)
-	if err := missing(old, gone(old.Name), successor); err != nil {
-		t.Error(err)
-	}
-	known.Fails(t, "page-misses-stages-that-are-back", missing(old, successor, gone(old.Name)))
+	known.Fails(t, "page-misses-stages-that-are-back", verdict)
 }

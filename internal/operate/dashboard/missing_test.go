@@ -2,9 +2,11 @@ package dashboard
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/memory"
 	"fernhollow.example/baton/internal/operate/chronicle"
@@ -32,5 +34,24 @@ func TestAQuietClusterForgetsALossAfterAWeek(t *testing.T) {
 		if s := d.gather(t.Context()); len(s.Missing) != want || len(s.Incidents) != want {
 			t.Errorf("after %v, %q are missing, and the incidents are %+v", age, s.Missing, s.Incidents)
 		}
+	}
+}
+
+func TestAWipeLosesOnlyTheStagesThatDoNotServe(t *testing.T) {
+	d := pageAtHost(t, memory.New(time.Minute), 0)
+	meta := roster.Info{Role: roster.Stage, PID: 7}.Encode()
+	sound := directory.Record{Name: "fake/r0/s0", Epoch: directory.Epoch{Incarnation: 1, Number: 1}, Meta: meta}
+	dead := directory.Record{Name: "fake/r1/s0", Epoch: directory.Epoch{Incarnation: 1, Number: 2}, Meta: meta}
+	d.apply([]directory.Change{{Record: sound}, {Record: dead}})
+	for _, state := range []string{"serving", "gone"} {
+		d.recorder.Watch([]baton.HolderView{{Name: sound.Name, Epoch: 1, State: "serving"}, {Name: dead.Name, Epoch: 2, State: state}}, time.Now())
+	}
+	d.apply([]directory.Change{{Record: sound, Gone: true, Forgotten: true}, {Record: dead, Gone: true, Forgotten: true}})
+	sound.Epoch.Incarnation++
+	d.chronicle.Apply([]directory.Change{{Record: sound}}, time.Now().Add(time.Second))
+	d.recorder.Publish("gateway/0", time.Now())
+	s := d.gather(t.Context())
+	if !slices.Equal(s.Missing, []string{dead.Name}) || len(s.Incidents) != 1 || !strings.Contains(s.Incidents[0].Title, dead.Name) {
+		t.Errorf("%q are missing, and the incidents are %+v", s.Missing, s.Incidents)
 	}
 }

@@ -38,9 +38,13 @@ func (d *Dashboard) apply(changes []directory.Change) {
 	}
 	now := time.Now()
 	inUse := sync.OnceValue(d.config.Gateway.View)
+	forgotten := map[string]bool{} // the directory's wipe says nothing of a process
+	for _, change := range changes {
+		forgotten[change.Name] = forgotten[change.Name] || change.Forgotten
+	}
 	for _, tenant := range d.chronicle.Apply(changes, now) {
 		switch listed := d.view.listings[tenant.Name]; {
-		case listed != nil && servesOn(listed.Record, inUse()):
+		case listed != nil && servesOn(listed.Record, inUse()), forgotten[tenant.Name] && d.recorder.SeesServing(tenant):
 			d.chronicle.Excuse([]string{tenant.Name})
 		case listed != nil && tenant.Role == roster.Gateway:
 			go d.recordGatewayLoss(tenant, listed.Entry, cmp.Or(listed.silentSince, now))
