@@ -2,7 +2,6 @@ package dashboard
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -51,7 +50,7 @@ func TestAWipeLosesOnlyTheStagesThatDoNotServe(t *testing.T) {
 	d.chronicle.Apply([]directory.Change{{Record: sound}}, time.Now().Add(time.Second))
 	d.recorder.Publish("gateway/0", time.Now())
 	s := d.gather(t.Context())
-	if !slices.Equal(s.Missing, []string{dead.Name}) || len(s.Incidents) != 1 || !strings.Contains(s.Incidents[0].Title, dead.Name) {
+	if !slices.Equal(s.Missing, []string{dead.Name}) || len(s.Incidents) != 1 || !slices.Equal(s.Incidents[0].Names, s.Missing) {
 		t.Errorf("%q are missing, and the incidents are %+v", s.Missing, s.Incidents)
 	}
 }
