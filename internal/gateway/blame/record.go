@@ -155,8 +155,15 @@ func (r *Record) at(stage int, fits func(failure) bool) []failure {
 }
 
 // ended returns the processes of a stage that the request may have ended, which leaves out those lost with their replica.
-func (r *Record) ended(stage int, fits func(failure) bool) []failure {
-	return r.at(stage, func(f failure) bool { return f.fatal() && fits(f) && !slices.ContainsFunc(r.failures, f.fellWith) })
+// Each counts once, though it gave errors before it ended.
+func (r *Record) ended(stage int, fits func(failure) bool) (ended []failure) {
+	for _, f := range r.at(stage, fits) {
+		counted := slices.ContainsFunc(ended, func(other failure) bool { return other.Instance == f.Instance })
+		if !counted && f.fatal() && !slices.ContainsFunc(r.failures, f.fellWith) {
+			ended = append(ended, f)
+		}
+	}
+	return ended
 }
 
 // Clean reports whether no failure stands.

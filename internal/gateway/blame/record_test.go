@@ -17,3 +17,13 @@ func TestABystanderThatMakesTokensIsNotEndedWithABadRequest(t *testing.T) {
 		t.Error("it gets no more tries")
 	}
 }
+
+func TestAProcessThatGaveErrorsBeforeItEndedCountsOnce(t *testing.T) {
+	var r Record
+	for _, call := range []uint32{1, 2, 3, 0} {
+		r.Add(wire.Failure{Instance: 1, Call: call, Suspects: 1, Seen: call != 0}, nil, 0)
+	}
+	if deadly, _ := r.Deadly(0); deadly || r.Repeats(0) != 1 || r.Spent(0, 0) {
+		t.Errorf("it counts as %d processes; deadly: %v, spent: %v", r.Repeats(0), deadly, r.Spent(0, 0))
+	}
+}
