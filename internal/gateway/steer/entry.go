@@ -124,7 +124,7 @@ func (s *Gateway) letEnter(l *listing, now clock.Time) {
 	case !hasExam && l.conduct.replays:
 		s.admitIfNoSpecimen(l, now)
 	case !hasExam:
-		s.rule(l, wire.Admitted, now)
+		s.admitIfAllHaveTold(l, now)
 	case !l.conduct.awaitsEntry(): // it asks for any further exam itself
 		l.conduct.retakes = true
 		s.examine(l, now)
@@ -189,6 +189,20 @@ func (s *Gateway) admitOrExamine(l *listing, now clock.Time) {
 	if _, hasExam := s.disputeFor(l); hasExam {
 		s.checks.summon(l)
 	} else {
+		s.admitIfAllHaveTold(l, now)
+	}
+}
+
+// admitIfAllHaveTold waits for the findings of peers, which may have an exam that the newcomer has yet to take.
+// An older one that is out of reach gets as long as any absent voter, unless an admitted peer can speak for it.
+func (s *Gateway) admitIfAllHaveTold(l *listing, now clock.Time) {
+	column := s.column(l.Stage)
+	unvouched := !slices.ContainsFunc(column, (*listing).admitted)
+	awaited := func(peer *listing) bool {
+		mayRemember := unvouched && peer.joined() < l.joined() && now-peer.listedAt < examTime
+		return peer.untold() && (mayRemember || !peer.outOfReach(now))
+	}
+	if !slices.ContainsFunc(column, awaited) {
 		s.rule(l, wire.Admitted, now)
 	}
 }
