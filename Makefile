@@ -114,8 +114,11 @@ bin/.serving/%/installed: bench/serving/%.txt
 bin/.serving/etcd/bin/etcd:
 	micromamba create -qy -p "$(CURDIR)/bin/.serving/etcd" -c conda-forge etcd=3.4.16
 
+.PHONY: deploy-tools
+deploy-tools: $(if $(shell command -v kube-apiserver),,bin/.kubernetes/bin/kube-apiserver) bin/.helm/bin/helm
+
 .PHONY: test-deploy-files
-test-deploy-files: build $(if $(shell command -v kube-apiserver),,bin/.kubernetes/bin/kube-apiserver) bin/.helm/bin/helm ## Test the units, alerts, chart, dashboard and HAProxy file in deploy/; needs haproxy, promtool, systemd-analyze and micromamba
+test-deploy-files: build deploy-tools ## Test the units, alerts, chart, dashboard and HAProxy file in deploy/; needs haproxy, promtool, systemd-analyze and micromamba
 	PATH="$(CURDIR)/bin/.helm/bin:$$PATH:$(CURDIR)/bin/.kubernetes/bin" go test -C test/deploy -count=1 ./...
 
 # The chart's manifests are applied to this API server. Go's tools skip a folder with such a name.

@@ -90,6 +90,7 @@ func TestAStageThatStartedAsAGuestLeavesWhenItIsReplaced(t *testing.T) {
 	cutOff, client := c.withAwayDirectory()
 	client.away.Store(true)
 	guest := startGuest(t, cutOff, client, false)
+	time.Sleep(time.Second) // a guest seems younger by as long as its notice takes, which is at most this
 	c.startStage(baton.StageConfig{Replace: true})
 	client.away.Store(false)
 

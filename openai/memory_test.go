@@ -35,11 +35,12 @@ func postTo(path, body string) string {
 }
 
 // These measure the heap, so they run alone. A shared stream takes only 32 KiB that nobody reads.
+// The replies are large, since the heap also has some 500 KB of buffers that come and go.
 
 func TestAnUnreadReplyIsNotKeptAsJSON(t *testing.T) {
 	f := newCluster(t).start(1).front()
 	for _, request := range []string{
-		postTo(tokenizePath, askf(`"prompt":%v,"return_token_strs":true`, strings.Repeat("\x01", 150_000))),
+		postTo(tokenizePath, askf(`"prompt":%v,"return_token_strs":true`, strings.Repeat("\x01", 600_000))),
 		postTo("/v1/chat/completions", ask(hello+`,"max_tokens":1500,"ignore_eos":true,"logprobs":true,"top_logprobs":20`)),
 	} {
 		stream := f.share("").Open()
@@ -85,17 +86,14 @@ func TestWhatARequestKeepsCountsAgainstItsKeyUntilItEnds(t *testing.T) {
 	long, unique := strings.Repeat("x", 50_000), rand.Text()
 	for name, request := range map[string]string{
 		"tokens":       postTo(tokenizePath, askf(`"prompt":%v`, long)),
-		"prompt":       postOf(askf(`"prompt":%v,"stream":true`, unique+long[:12_000])),
+		"prompt":       postOf(askf(`"prompt":%v,"stream":true`, unique+long[:14_000])),
 		"fields":       postTo("/v1/chat/completions", askf(hello+`,"stream":true,"response_format":`+schema, long+long+long)),
 		"metadata":     postTo("/v1/responses", responseWith(`"metadata":{"a":"TEXT"}`, 60_000)),
 		"instructions": postTo("/v1/responses", responseWith(`"instructions":"TEXT"`, 60_000)),
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t).start(1)
-			f := c.front(withKeys("greedy", "modest"), func(s *Server) { s.kept.common.Resize(1 << 20) })
-			if name == "prompt" { // a slow stage refuses 1 MiB of prompts before they fill the memory
-				f.kept.common.Resize(64 << 10)
-			}
+			f := c.front(withKeys("greedy", "modest"))
 			defer c.holdAt(0)()
 			session := f.share("greedy")
 			send := func(key, request string) response {
@@ -103,9 +101,17 @@ func TestWhatARequestKeepsCountsAgainstItsKeyUntilItEnds(t *testing.T) {
 				_, _ = io.WriteString(stream, from(key, strings.Replace(request, unique, rand.Text(), 1)))
 				return f.answer(stream)
 			}
-			for range 10 {
-				send("greedy", request)
+			// One request fills the memory, since a slow stage may refuse a second prompt first.
+			wantSame(t, send("greedy", request).StatusCode, http.StatusOK)
+			least := int64(100_000)
+			if name == "prompt" {
+				least = 20_000
 			}
+			charged, _ := f.kept.common.Usage()
+			if charged < least {
+				t.Fatalf("it counts as %d bytes", charged)
+			}
+			f.kept.common.Resize(charged * 3 / 2)
 			refusal, _ := io.ReadAll(io.LimitReader(send("greedy", request).Body, 100))
 			if !strings.Contains(string(refusal), "unread replies") {
 				t.Errorf("got %s", refusal)

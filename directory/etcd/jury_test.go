@@ -73,7 +73,8 @@ func (b bed) node(cfg etcd.Config, name string, asJuror *node.JurorConfig) *juro
 
 func (j *juror) kill() { j.Stop(errors.New("killed")) }
 
-// awaitJuries waits until there are so many live heartbeats, and each names as many jurors.
+// awaitJuries waits until there are so many live heartbeats, and each names as many jurors and has been renewed.
+// Only a renewal shows that its holder has heard of the write, and can rely on that jury.
 func (b bed) awaitJuries(size int) {
 	b.Helper()
 	b.awaitJuriesUnder(etcd.DefaultPrefix, size)
@@ -89,7 +90,7 @@ func (b bed) awaitJuriesUnder(prefix string, size int) {
 		}
 		full := 0
 		for _, beat := range txn.All(reply, 0) {
-			if fields := strings.Fields(string(beat.Value)); len(fields) == 4 && strings.Count(fields[3], ",") == size-1 {
+			if fields := strings.Fields(string(beat.Value)); len(fields) == 4 && strings.Count(fields[3], ",") == size-1 && beat.Version > 1 {
 				full++
 			}
 		}

@@ -28,7 +28,8 @@ Process = dict[str, Any]
 
 
 def baton(*args: str) -> str:
-    return subprocess.run([BATON, *args], stdout=subprocess.PIPE, text=True, check=True, timeout=120).stdout
+    """The timeout only ends a hang. Testing a real engine can take minutes on a busy machine."""
+    return subprocess.run([BATON, *args], stdout=subprocess.PIPE, text=True, check=True, timeout=900).stdout
 
 
 def eventually(condition: Callable[[], object]) -> None:

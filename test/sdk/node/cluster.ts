@@ -59,8 +59,8 @@ export function untilLive({ url }: Process, count: number): Promise<boolean> {
   });
 }
 
-/** It stays below the ports that clusters choose for themselves. */
-let nextPort = 16_000;
+/** It stays below the ports that clusters and the directory's tests choose. */
+let nextPort = 11_500;
 
 /** Returns the first of `count` ports in a row that are free. */
 function freePorts(count: number): Promise<number> {

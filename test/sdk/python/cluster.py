@@ -40,7 +40,7 @@ def first_line(url: str) -> bytes:
         return bytes(reply.readline())
 
 
-next_ports = itertools.count(13_000)  # below those that clusters choose for themselves
+next_ports = itertools.count(11_000)  # below those that clusters and the directory's tests choose
 
 
 def free_ports(count: int) -> int:
