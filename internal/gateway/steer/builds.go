@@ -22,7 +22,7 @@ func (v *view) alike(info roster.Info) bool {
 	if info.Program == "" { // its spec identifies the weights
 		return true
 	}
-	return !slices.ContainsFunc(v.listed, func(l *listing) bool { return l.names > 0 && l.info.Program != info.Program })
+	return !slices.ContainsFunc(v.listed, func(l *listing) bool { return len(l.names) > 0 && l.info.Program != info.Program })
 }
 
 func (s *Gateway) listIfAlike(record directory.Record, info roster.Info, now clock.Time) {

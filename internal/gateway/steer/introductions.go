@@ -155,12 +155,12 @@ func (s *Gateway) dropHearsay(now clock.Time) {
 	i.hearsay = slices.DeleteFunc(i.hearsay, func(stage wire.Introduction) bool {
 		l := s.view.byInstance[stage.Instance]
 		unwanted := l == nil || l.GivenUp() && !s.links.DirectoryIsLate(now)
-		stillUnnamed := l != nil && l.names == 1 && (wire.Ungranted(stage.Epoch) || s.outlivesWipe(l))
+		stillUnnamed := l != nil && len(l.names) == 1 && (wire.Ungranted(stage.Epoch) || s.outlivesWipe(l))
 		if (s.isNews(stage.Epoch, now) || stillUnnamed) && !unwanted {
 			return false
 		}
 		s.unlist(hearsayName(stage))
-		if p := s.scope.Find(stage.Name); !unwanted && l.names == 0 && p != nil && p.Record.Instance == stage.Instance {
+		if p := s.scope.Find(stage.Name); !unwanted && len(l.names) == 0 && p != nil && p.Record.Instance == stage.Instance {
 			s.list(p.Record, p.Info, now) // it is of another cell, but may have work
 		}
 		return true

@@ -197,7 +197,7 @@ func (s *Gateway) tendScope(now clock.Time) {
 func (s *Gateway) markForeign() {
 	c, onHost := &s.scope, map[string]int{}
 	for _, l := range s.view.listed {
-		onHost[l.Host] += l.names
+		onHost[l.Host] += len(l.names)
 		l.Foreign = !c.uses(l.process)
 	}
 	for _, l := range s.view.listed {
@@ -207,7 +207,7 @@ func (s *Gateway) markForeign() {
 
 // release has settleView take a holder for one that has left in good order.
 func (s *Gateway) release(l *listing) {
-	l.Leaving, l.names = true, 0
+	l.Leaving, l.names = true, nil
 	maps.DeleteFunc(s.view.byName, func(_ string, other *listing) bool { return other == l })
 }
 

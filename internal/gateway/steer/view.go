@@ -34,7 +34,7 @@ type view struct {
 type listing struct {
 	health.Holder
 	peer         owner.Peer
-	names        int
+	names        []naming // in the order of their listing
 	info         roster.Info
 	process      *cells.Process
 	unusedSince  clock.Time // see foreignTime
@@ -54,6 +54,23 @@ type listing struct {
 	asked, answered, excused uint64
 	briefing                 briefing
 	jurors                   []link.Peer // see introduceJurors
+}
+
+// naming is one of a holder's names.
+type naming struct {
+	key     string // in view.byName
+	peer    link.Peer
+	replica int
+}
+
+// chooseName has a holder go by the shortest of its names, which is the public one, and by the later of two.
+// If all have gone at once, as in a wipe, it keeps that one.
+func (l *listing) chooseName() {
+	for i, n := range l.names {
+		if i == 0 || len(n.peer.Name) <= len(l.Name) {
+			l.peer.Address, l.Name, l.Replica = n.peer, n.peer.Name, n.replica
+		}
+	}
 }
 
 func listingOf(p *owner.Peer) *listing {
@@ -98,7 +115,7 @@ func (v *view) knows(name string) bool {
 func (s *Gateway) unlist(name string) {
 	v := &s.view
 	if old := v.byName[name]; old != nil {
-		old.names--
+		old.names = slices.DeleteFunc(old.names, func(n naming) bool { return n.key == name })
 		delete(v.byName, name)
 	}
 	v.strangers = slices.DeleteFunc(v.strangers, func(s stranger) bool { return s.record.Name == name })
@@ -139,7 +156,7 @@ func (s *Gateway) noteGateway(p *cells.Process) {
 // hasLeft reports whether a holder has no name in the view. One that has work stays while it proves a lease, since the view
 // may only lack its new name, or the directory may have been wiped. Another holder of its name comes first, and so do other weights.
 func (s *Gateway) hasLeft(l *listing, now clock.Time) bool {
-	if l.names > 0 {
+	if len(l.names) > 0 {
 		return false
 	}
 	session := l.peer.Session()
@@ -153,6 +170,7 @@ func (s *Gateway) settleView(now clock.Time) {
 	s.listStrangers(now)
 	var holders []*health.Holder
 	v.listed = slices.DeleteFunc(v.listed, func(l *listing) bool {
+		l.chooseName()
 		l.Delisted = s.hasLeft(l, now)
 		if l.Delisted {
 			s.checks.noteLost(l, now)
@@ -195,11 +213,8 @@ func (s *Gateway) listAs(name string, process *cells.Process, record directory.R
 		l.awaitStanding(info)
 		v.byInstance[l.Instance], v.listed = l, append(v.listed, l)
 	}
-	// A holder with two names goes by the public one, which is the shorter.
-	if l.names == 0 || len(record.Name) <= len(l.Name) {
-		l.peer.Address, l.Name, l.Replica = link.PeerOf(record), record.Name, info.Replica
-	}
-	l.names++
+	l.names = append(l.names, naming{name, link.PeerOf(record), info.Replica})
+	l.chooseName()
 	l.process = process
 	l.NoteDrain(info.Draining)
 	v.cordon(l)

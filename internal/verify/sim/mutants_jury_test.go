@@ -156,7 +156,7 @@ var juryMutants = []policyMutant{
 		{"gateway/steer/bids.go", "where.Series()); last != nil", "where.Series()); false"},
 	}},
 	{"hearsay ends with no loss", "TestTheDirectorysReturnCostsNoHolderItsWork", []patch{
-		{"gateway/steer/introductions.go", " && !wire.Ungranted(change.Epoch)", ""}, {"gateway/steer/introductions.go", "l.names == 0 && ", "false && "},
+		{"gateway/steer/introductions.go", " && !wire.Ungranted(change.Epoch)", ""}, {"gateway/steer/introductions.go", "len(l.names) == 0 && ", "false && "},
 	}},
 	{"finding another gateway's guest", "TestAGatewayFindsAGuestOnceTheDirectoryIsBack", []patch{
 		{"jury/guests.go", "vacancies = urgent", "return nil"},
