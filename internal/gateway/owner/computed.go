@@ -19,5 +19,11 @@ func (g *Generation) Computed() Part {
 		return g.computed
 	}
 	found := slices.MinFunc(g.slots, func(a, b slot) int { return a.found - b.found }).found
-	return g.computed.OrLonger(Part{found, min(g.in.Cursor, g.prompt) - found})
+	passed := min(g.in.Cursor, g.prompt)
+	for stage := range g.slots {
+		if s := &g.slots[stage]; g.Trails(stage) {
+			passed = min(passed, max(s.reused, s.ahead, s.advanced))
+		}
+	}
+	return g.computed.OrLonger(Part{found, passed - found})
 }
