@@ -142,7 +142,7 @@ func wordsOf(line string) []string {
 
 func parseKey(words []string) (Key, error) {
 	key := Key{Secret: words[0]}
-	if !bearerToken.MatchString(key.Secret) {
+	if !bearerToken.MatchString(key.Secret) || setting.MatchString(key.Secret) { // "name=" has a token's syntax
 		return key, errors.New("must begin with a key, of letters, digits and -._~+/, with no quotes or commas")
 	}
 	hasTier := false

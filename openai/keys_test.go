@@ -27,6 +27,7 @@ func TestLoadKeysWithNamesAndWeights(t *testing.T) {
 		"secret weight=0": "weight from", "secret weight=1,5": "weight from", "secret weight=NaN": "weight from",
 		"secret weight=-1": "weight from", `secret name="a"`: "no quotes", "secret name=secret": "names are shown",
 		"secret name=a\nsecret weight=2": "line 2", "name=a secret": "must begin with a key",
+		" name=": "must begin with a key", "Tier= weight=2": "must begin with a key",
 	} {
 		if _, err := load(text); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "secret") {
 			t.Errorf("%q: got %v, want %q and no key", text, err, want)
