@@ -1,9 +1,12 @@
 package proxy
 
 import (
+	"bufio"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -80,6 +83,44 @@ func TestARetryOutlastsAFirstTryThatWasResumed(t *testing.T) {
 	t.Run("after a drain", func(t *testing.T) { must(t, duel(t, func(*http.Request) {}, false, 2)) })
 	t.Run("after a pause", func(t *testing.T) { must(t, duel(t, fallSilent, true, 2)) })
 	t.Run("during a pause", func(t *testing.T) { must(t, duel(t, fallSilent, true, 1)) })
+}
+
+func TestATryThatHadATokenEarnsItsRetryNoResume(t *testing.T) {
+	t.Parallel()
+	var tries atomic.Int32
+	third := make(chan struct{})
+	gateway := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost {
+			http.NotFound(w, r)
+			return
+		}
+		try := tries.Add(1)
+		fmt.Fprint(w, tokenEvent)
+		_ = http.NewResponseController(w).Flush()
+		if try > 2 {
+			fmt.Fprint(w, "data: [DONE]\n\n")
+			return
+		}
+		select {
+		case <-third:
+			fmt.Fprintln(w, keepalive.Superseded)
+		case <-r.Context().Done():
+		}
+	})
+	_, proxy := start(t, gateway)
+	ticket := []string{"Baton-Ticket", fmt.Sprint(time.Now().Unix(), "-mine")}
+	var last *bufio.Reader
+	for range 2 {
+		reply := begin(t, http.MethodPost, proxy+completionsPath, `{"model":"fake","prompt":"Hi","stream":true}`, ticket...)
+		defer reply.Body.Close()
+		last = bufio.NewReader(reply.Body)
+		_, err := last.ReadString('{') // its token
+		must(t, err)
+	}
+	close(third) // as if it had come through another proxy
+	if _, _ = io.Copy(io.Discard, last); tries.Load() != 2 {
+		t.Error("the second try was resumed, which would cut the third")
+	}
 }
 
 func TestKnownARetryAtAnotherProxyLosesToItsFirstTry(t *testing.T) {

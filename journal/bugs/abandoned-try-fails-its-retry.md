@@ -14,4 +14,4 @@
 
 **Cost.** A hash of the body and a map entry for each running request that brings its own ticket.
 
-**Still open.** After a silent gateway, a retry at another proxy still loses once (`TestKnownARetryAtAnotherProxyLosesToItsFirstTry`). The cut would have to say whose try caused it, and stages pass no such name back. Giving every stream one more resume only moves the duel: whichever has more of them wins.
+**Still open.** After a silent gateway, or [two tries before a token](second-retry-loses-to-first.md), a retry at another proxy still loses once (`TestKnownARetryAtAnotherProxyLosesToItsFirstTry`). The cut would have to say whose try caused it, and stages pass no such name back. Giving every stream one more resume only moves the duel: whichever has more of them wins.

@@ -20,7 +20,9 @@ func (s *Stream) endEarlierTry() {
 	before, _ := s.pool.latest.Swap(s.tried, s)
 	if earlier, found := before.(*Stream); found {
 		earlier.cancel(ErrSuperseded)
-		s.strays++ // a paused gateway may yet start it
+		if !earlier.started.Load() {
+			s.strays++ // a paused gateway may yet start it
+		}
 	}
 }
 

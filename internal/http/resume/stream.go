@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton/internal/base/ticket"
@@ -79,6 +80,8 @@ type Stream struct {
 
 	resumes int
 	strays  int // earlier tries of its own, each of which could still take its place once
+	// started means that it has no stray, and has had a token from its present gateway. A retry reads it.
+	started atomic.Bool
 	// Since the last token:
 	lostFor time.Duration
 	pause   time.Duration // before the next search
@@ -217,6 +220,9 @@ func (s *Stream) noteToken(token model.Token, cursor []byte) {
 	s.generation.Seen = append(s.generation.Seen, token)
 	s.cursor = append(s.cursor[:0], cursor...)
 	s.lostFor, s.pause, s.cuts = 0, 0, 0
+	if s.strays <= 0 && !s.started.Load() {
+		s.started.Store(true)
+	}
 }
 
 func (s *Stream) end(err error) {
@@ -238,6 +244,7 @@ func (s *Stream) release() {
 
 // connect asks the gateways for what follows the seen tokens. lost is nil the first time.
 func (s *Stream) connect(lost *connection) error {
+	s.started.Store(false)
 	if !s.prompt.whole {
 		s.prompt = newPackedPrompt(s.generation.Body)
 	}
