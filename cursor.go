@@ -43,3 +43,6 @@ func (g *Gateway) IssuedByOlderRelease(cursor, client string) bool {
 // IsReplay reports whether the request brought a signed cursor or a ticket that is too old, or has been used too
 // often. It has the earlier request's id, but should be billed as a new one.
 func (s *Stream) IsReplay() bool { return s.replay }
+
+// ReplayedTokens returns how many of the tokens that were seen before a resume came from replays, whose bills have them.
+func (s *Stream) ReplayedTokens() int { return s.replayed }

@@ -45,8 +45,9 @@ type Stream struct {
 	notes     []string // of the tokens, up to the last that has one
 
 	// The reader's.
-	seen   int // output tokens from before a resume
-	cursor cursor.Place
+	seen     int // output tokens from before a resume
+	replayed int // see ReplayedTokens
+	cursor   cursor.Place
 
 	// Guarded by the node's lock.
 	generation *owner.Generation
@@ -66,6 +67,7 @@ func newStream(g *Gateway, request *Request, place cursor.Place, brought cursor.
 	return &Stream{
 		gateway: g, ready: make(chan struct{}, 1), seen: place.Tokens, cursor: place, cached: brought.Cached, resumed: request.Cursor != "",
 		where:      owner.Whereabouts{Build: brought.Where.Build, Makers: brought.Where.AllMakers()}, // for a cursor from before it has a route
+		replayed:   brought.Replayed,
 		resumable:  request.Resumable,
 		tier:       tierOf(request, brought),
 		mayHandOff: request.Resumable && !request.Stays,
@@ -179,7 +181,11 @@ func (s *Stream) AppendCursor(dst []byte, n int) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.cursor.Advance(s.tokens[s.cursor.Tokens-s.seen : n-s.seen])
-	return s.cursor.Encode(dst, cursor.Receipt{Where: s.where, Cached: s.cached, Tier: wire.Tier(s.tier), Issued: time.Now()})
+	receipt := cursor.Receipt{Where: s.where, Cached: s.cached, Tier: wire.Tier(s.tier), Issued: time.Now(), Replayed: s.replayed}
+	if s.replay {
+		receipt.Replayed += n - s.seen
+	}
+	return s.cursor.Encode(dst, receipt)
 }
 
 // Route returns the names of the holders that run the generation, by stage.

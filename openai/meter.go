@@ -62,7 +62,7 @@ func (s *Server) startMeter(c *completion, account *account) {
 		KeyName: account.name, KeyUnknown: account.unknown,
 		Model: s.spec.Name, ModelVersion: s.gateway.ModelVersion(), PromptTokens: len(c.Prompt),
 	}
-	paid := 0
+	paid := c.generation.ReplayedTokens()
 	if c.generation.IsReplay() {
 		id := cursor.NewID()
 		start.ID, start.RequestID, start.Accepted, paid = id.String(), cmp.Or(start.RequestID, start.ID), id.Created(), c.count

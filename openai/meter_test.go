@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -121,6 +122,31 @@ func TestReplaysPastTheLimitAreBilledAsNewRequests(t *testing.T) {
 		}
 		if len(bills) != 1+3 {
 			t.Errorf("seven requests with one %s have %d bills", header, len(bills))
+		}
+	}
+}
+
+func TestAResumeDoesNotPayAgainForTheTokensOfAReplay(t *testing.T) {
+	t.Parallel()
+	ends := make(chan metered, 1)
+	f := newCluster(t).start(1).front(withMeter(ends))
+	const members = resumableEight + `,"return_token_ids":true`
+	var stream string
+	var replay metered
+	for tried, try := ticket.New(), 0; try < 5; try++ {
+		stream, replay = f.post(ask(members), ticket.Header, tried).body(), <-ends
+	}
+	var seen []string
+	for _, match := range regexp.MustCompile(`"token_ids":\[(\d+)\]`).FindAllStringSubmatch(stream, -1) {
+		seen = append(seen, match[1])
+	}
+	had := 0
+	for _, count := range []int{3, 5} { // the second time with a cursor of the first resume
+		at := regexp.MustCompile(`(?m)^id: ?(\S+)`).FindAllStringSubmatch(stream, -1)[count-had-1][1]
+		had = count
+		stream = f.post(ask(members+`,"seen_token_ids":[`+strings.Join(seen[:count], ",")+`]`), cursorHeader, at).body()
+		if got := <-ends; got.ID == replay.ID || got.OutputTokens != 8-3 || got.outcome != Completed {
+			t.Errorf("the replay had 3 of 8 tokens, and a resume after %d has %+v", count, got)
 		}
 	}
 }

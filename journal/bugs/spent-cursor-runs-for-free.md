@@ -10,6 +10,6 @@
 
 **Test.** `TestReplaysPastTheLimitAreBilledAsNewRequests` and `TestAnExpiredCursorIsAReplayAndBuysNoFreshOne`.
 
-**Cost.** An honest client that resumes in mid-answer after more than two minutes pays for its prompt again. If it then resumes once more, the tokens between the two count twice. Counting tickets takes up to 12 MB.
+**Cost.** An honest client that resumes in mid-answer after more than two minutes pays for its prompt again. A further resume needed [another fix](replay-tokens-billed-twice.md). Counting tickets takes up to 12 MB.
 
 **What was rejected.** Answering 400 is simpler. But a slow reader or a very long prompt can hold an old cursor through no fault of its own, and would lose its answer to a gateway's death.

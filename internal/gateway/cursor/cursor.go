@@ -33,6 +33,7 @@ import (
 //	4 bytes each  its holders, by stage, and then their standbys
 //	4 bytes each  any other holders that its tokens may rest on
 //	4 bytes       their build, only if the model has no Settings
+//	4 bytes       how many of the tokens replays were billed for, only in version 3
 //	8 bytes       the check
 //	12 bytes      the signature, which ends with the 4 bytes of the pass
 //
@@ -44,6 +45,7 @@ import (
 // None of them guards a generation's state: holders give that only to a request with the same tag.
 const (
 	cursorVersion  = 2
+	replayVersion  = 3  // only if there are such tokens
 	headBytes      = 38 // up to the holders
 	stampBytes     = 21 // up to the end of the time
 	checkBytes     = 8
@@ -102,7 +104,9 @@ type Receipt struct {
 	Where  owner.Whereabouts
 	Cached int
 	Tier   wire.Tier
-	Issued time.Time
+	// Replayed is how many of the tokens are on the bills of replays, and so not on the completion's own.
+	Replayed int
+	Issued   time.Time
 	// Signed means that it was issued with a secret that this gateway accepts, for the same MaxTokens.
 	Signed bool
 }
@@ -149,6 +153,10 @@ func (c *Place) Encode(dst []byte, r Receipt) []byte {
 	raw = appendMakers(raw, r.Where, c.stages)
 	if r.Where.Build != 0 {
 		raw = binary.LittleEndian.AppendUint32(raw, r.Where.Build)
+	}
+	if r.Replayed > 0 {
+		raw[0] = replayVersion
+		raw = binary.LittleEndian.AppendUint32(raw, uint32(r.Replayed))
 	}
 	c.scratch = c.seal(raw)
 	return base64.RawURLEncoding.AppendEncode(dst, c.scratch)
@@ -211,18 +219,30 @@ func (c *Place) decode(text string) (Receipt, error) {
 		c.issued = issuedAt(raw)
 	}
 	cached, tier := unpackCached(number(25))
-	return Receipt{Where: whereaboutsIn(raw, c.stages), Issued: issuedAt(raw), Cached: cached, Tier: tier}, nil
+	brought := Receipt{Where: whereaboutsIn(raw, c.stages), Issued: issuedAt(raw), Cached: cached, Tier: tier}
+	if raw[0] == replayVersion {
+		brought.Replayed = int(min(number(whereaboutsEnd(raw)), uint32(c.Tokens)))
+	}
+	return brought, nil
+}
+
+func whereaboutsEnd(raw []byte) int {
+	end := len(raw) - checkBytes - signatureBytes
+	if len(raw) > 0 && raw[0] == replayVersion {
+		end -= 4
+	}
+	return end
 }
 
 func isWellFormed(raw []byte) bool {
-	rest := len(raw) - headBytes - checkBytes - signatureBytes
+	rest := whereaboutsEnd(raw) - headBytes
 	fits := rest >= 0 && rest <= 4*maxCursorWords
-	return fits && rest%4 == 0 && raw[0] == cursorVersion
+	return fits && rest%4 == 0 && (raw[0] == cursorVersion || raw[0] == replayVersion)
 }
 
 func whereaboutsIn(raw []byte, stages int) owner.Whereabouts {
 	where := owner.Whereabouts{Generation: binary.LittleEndian.Uint64(raw[30:])}
-	size := len(raw) - checkBytes - signatureBytes
+	size := whereaboutsEnd(raw)
 	if (size-headBytes)%8 != 0 {
 		size -= 4
 		where.Build = binary.LittleEndian.Uint32(raw[size:])
