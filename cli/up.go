@@ -50,6 +50,9 @@ func (f *clusterFlags) config() (cluster.Config, error) {
 	config.GatewayFlags = commandLine(&f.commonFlags, &f.holderFlags, &f.modelFlags, &f.gatewayFlags)
 	config.StageFlags = commandLine(&f.commonFlags, &f.holderFlags, &f.modelFlags, &f.stageFlags)
 	config.DirectoryTLS, config.DrainLimit = f.keyTLS, f.DrainTimeout+drainGrace
+	if f.Usage != "" {
+		config.SaveTime = saveTime
+	}
 	config.ShareMemory = f.Memory == baton.DefaultMemory
 	if f.StageMetrics {
 		config.StageFlags = append(config.StageFlags, "--metrics=127.0.0.1:0")
@@ -121,3 +124,6 @@ The live page, for operators only: %s/#token=%s
 		}
 	}
 }
+
+// saveTime outlasts a gateway's waits for its disks: 5 s for usage, and 3 s for history.
+const saveTime = 10 * time.Second

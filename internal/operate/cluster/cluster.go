@@ -68,6 +68,8 @@ type Config struct {
 
 	// DrainLimit is how long a process may take to leave before it is killed. 0 sets no limit.
 	DrainLimit time.Duration
+	// SaveTime is how much longer a stop waits for gateways, if they have records to save.
+	SaveTime time.Duration
 	// Restart replaces processes that crash. One that is drained or replaced stays away.
 	Restart bool
 	Logger  *slog.Logger
@@ -314,7 +316,7 @@ func (c *Cluster) Close() {
 		for _, p := range gateways {
 			p.dismiss()
 		}
-		grace, cancel := context.WithTimeout(context.Background(), stopGrace)
+		grace, cancel := context.WithTimeout(context.Background(), stopGrace+c.config.SaveTime)
 		defer cancel()
 		_ = awaitExit(grace, gateways) // those that are late are killed with the rest
 		for _, p := range slices.Concat(gateways, c.processes(roster.Stage), c.processes(memberRole)) {

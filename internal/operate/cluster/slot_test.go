@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/roster"
 )
 
 // scripted returns a supervisor of one stage, whose program is a shell script.
@@ -65,5 +67,15 @@ func TestMoveWaitsForTheNewcomerAndThenEndsTheOldHolder(t *testing.T) {
 	log, _ := os.ReadFile(c.home.log(s.name))
 	if now := c.running(s); len(now) != 1 || now[0] == old || string(log) != "--name\n--replace\n" {
 		t.Errorf("%d processes run, and they logged %q", len(now), log)
+	}
+}
+
+func TestAStopLetsAGatewaySaveItsRecords(t *testing.T) {
+	c, s := scripted(t, `printf x >&3; sleep 2; echo saved`)
+	s.role, c.config.SaveTime = roster.Gateway, time.Minute
+	must(t, c.Start(patiently(t), s.name))
+	c.Close()
+	if said := lastLine(c.home.log(s.name)); string(said) != "saved" {
+		t.Errorf("its last words are %q", said)
 	}
 }
