@@ -23,7 +23,7 @@ func (c auditCommand) Run(stdout io.Writer) error {
 	if c.Tolerance < 0 {
 		return fmt.Errorf("--tolerance is %v, want 0 or more", c.Tolerance)
 	}
-	options := audit.Options{Tolerance: c.Tolerance, AllFaults: c.Faults != "" && !c.Partial, Accounts: !c.Partial, Permit: c.Permit}
+	options := audit.Options{Tolerance: c.Tolerance, AllFaults: c.Faults != "" && !c.Partial, Accounts: !c.Partial, AllRecords: true, Permit: c.Permit}
 	if c.Faults != "" {
 		var err error
 		if options.Faults, err = audit.LoadFaults(c.Faults); err != nil {

@@ -36,7 +36,9 @@ type Checker struct {
 	report      Report
 	// orphansOwners are the gateways of the generations whose beginning no record has.
 	orphansOwners map[origin]bool
-	headless      bool // some record is lost from its very start
+	// strangers are the stages whose frames were accepted before any record had their claims, with the time of one.
+	strangers map[origin]clock.Time
+	headless  bool // some record is lost from its very start
 }
 
 // claim is one granted epoch of a name. The grant lies between from and until.
@@ -52,6 +54,7 @@ func NewChecker(options Options) *Checker {
 	return &Checker{
 		options: options, claims: map[string][]claim{}, generations: map[uint64]*generation{},
 		remains: map[uint64]*remains{}, completions: map[uint64][]uint64{}, orphansOwners: map[origin]bool{}, instances: map[uint64]*Process{},
+		strangers: map[origin]clock.Time{},
 	}
 }
 

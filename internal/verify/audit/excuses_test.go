@@ -153,3 +153,24 @@ func TestOnlyAKillExplainsARecordThatEndsBeforeItsWork(t *testing.T) {
 		}
 	}
 }
+
+func TestAStageThatGaveResultsMustHaveARecordUnlessItsClaimMayBeLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		before func(*scene)
+		passes bool
+	}{
+		"no record is cut":           {func(*scene) {}, false},
+		"one is empty, with no kill": {func(s *scene) { s.headless = true }, false},
+		"one is empty after a kill":  {func(s *scene) { s.headless = true; s.AddFault(Fault{Name: "1", At: s.time()}) }, true},
+		"one has just been cut":      {func(s *scene) { s.procs[1].End(s.now-time.Millisecond, false) }, true},
+	} {
+		s := inFlight()
+		s.options.AllRecords = true
+		c.before(s)
+		s.do(2, record.Event{Kind: record.Accepted, Stage: 1, Binding: 2, Source: 1, From: 1, Count: 1, Value: 1, Name: "m/r9/s0", Epoch: first})
+		s.Finish(s.now)
+		if err := s.unchecked(0, s.now); (err == nil) != c.passes || err != nil && !strings.Contains(err.Error(), "m/r9/s0 gave results") {
+			t.Errorf("if %s, got %v", name, err)
+		}
+	}
+}

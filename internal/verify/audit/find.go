@@ -1,14 +1,17 @@
 package audit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -82,6 +85,9 @@ func (t *trial) noteHeard() {
 	for i, o := range t.origins {
 		if p := t.holderOf(o.name, o.epoch); p != nil {
 			p.heard = max(p.heard, latest[i])
+		} else if o.source != nil && o.name != "" && latest[i] != 0 {
+			o.source = nil
+			t.strangers[o] = min(latest[i], cmp.Or(t.strangers[o], never))
 		}
 	}
 }
@@ -114,6 +120,36 @@ func (c *Checker) missingOwner() string {
 	return ""
 }
 
+// missingStage returns the name of a stage whose results were accepted and that has no record, or "".
+func (c *Checker) missingStage() string {
+	isKill := func(f Fault) bool { return f.end() == never && !f.Cut }
+	if !c.options.AllRecords || c.headless && (!c.options.AllFaults || slices.ContainsFunc(c.options.Faults, isKill)) {
+		return ""
+	}
+	for o, at := range c.strangers {
+		lostItsClaim := func(p *Process) bool {
+			return !p.whole && p.end < at+c.options.Tolerance && at-p.end < unsyncedTime && !c.hasOtherJob(p, o.name)
+		}
+		if c.holderOf(o.name, o.epoch) == nil && !slices.ContainsFunc(c.processes, lostItsClaim) {
+			return o.name
+		}
+	}
+	return ""
+}
+
+// hasOtherJob reports whether a process has claimed a name that shows it to be no replica of a stage.
+func (c *Checker) hasOtherJob(p *Process, stage string) bool {
+	_, _, index, err := roster.ParseStageName(roster.PublicName(stage))
+	for name, claims := range c.claims {
+		_, _, other, otherErr := roster.ParseStageName(roster.PublicName(name))
+		differs := strings.HasPrefix(name, roster.GatewayPrefix) || err == nil && otherErr == nil && other != index
+		if differs && slices.ContainsFunc(claims, func(cl claim) bool { return cl.process == p }) {
+			return true
+		}
+	}
+	return false
+}
+
 // unchecked returns why a finished record, from first to last, cannot show that the promises were kept, or nil.
 func (c *Checker) unchecked(first, last clock.Time) error {
 	if c.report.Generations == 0 {
@@ -124,6 +160,9 @@ func (c *Checker) unchecked(first, last clock.Time) error {
 	}
 	if name := c.missingOwner(); name != "" {
 		return fmt.Errorf("stages ran generations of %s that no record has, so those were not checked: is a record missing?", name)
+	}
+	if name := c.missingStage(); name != "" {
+		return fmt.Errorf("%s gave results and has no record, so its steps were not checked: is a record missing or empty?", name)
 	}
 	if i := slices.IndexFunc(c.processes, c.endsUnexplained); i >= 0 {
 		p := c.processes[i]

@@ -17,6 +17,8 @@ type Options struct {
 	AllFaults bool
 	// Accounts is for when there may have been others. A loss must then be explained by its holder's own record, or by a fault.
 	Accounts bool
+	// AllRecords means that every stage has kept a record, so none may be missing.
+	AllRecords bool
 	// Permit is the shortest pause or cut of a holder that may cost it its work.
 	Permit time.Duration
 	// Waived are rules that a scripted simulation is spared. No record of real processes is spared any.
