@@ -155,6 +155,9 @@ func (g *Gateway) answerCensus(argument string) ([]byte, error) {
 		info, _ := roster.Decode(record)
 		return !question.Has(info.Host, info.Zone)
 	})
+	if question.Stages {
+		answer.Usable, answer.Untried = g.usableStages()
+	}
 	g.process.Node.Inspect(func(clock.Time) { answer.Work = g.workAt(question.Place) })
 	return json.Marshal(answer)
 }

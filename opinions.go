@@ -57,6 +57,20 @@ func (g *Gateway) publish(ctx context.Context, change func(*roster.Info)) error 
 	})
 }
 
+// usableStages is for a census. The directory shows a stage as serving until the gateway has judged it.
+func (g *Gateway) usableStages() (usable map[string]bool, untried int) {
+	usable, verdicts := map[string]bool{}, g.verdicts.Load()
+	for _, view := range g.ownerViews() {
+		key := opinion.Key(view.Name, view.Epoch)
+		objection, tried := verdicts.Objection(key)
+		usable[key] = tried && objection == ""
+		if !tried && view.State != "draining" {
+			untried++
+		}
+	}
+	return usable, untried
+}
+
 // objectionTo returns why the gateway would give a stage no work, or nothing. An error means that it has no say.
 func (g *Gateway) objectionTo(stage string) ([]byte, error) {
 	var draining, upgrading bool

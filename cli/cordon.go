@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/base/typo"
 	"fernhollow.example/baton/internal/operate/control"
+	"fernhollow.example/baton/internal/operate/opinion"
 	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -50,12 +52,20 @@ func (c *cordonCommand) Run(ctx context.Context, stdout io.Writer) error {
 	return err
 }
 
+// trialPatience outlasts the 2.5 s in which a gateway judges a new stage.
+const trialPatience = 4 * time.Second
+
 // survey fails for a caller that could not follow a cordon's progress, as with the wrong --tls, so that it changes nothing.
 func (c *cordonCommand) survey(ctx context.Context, target *target) (control.Census, error) {
 	if err := needControls(target.report); err != nil {
 		return control.Census{}, err
 	}
-	census, err := target.askAll(ctx, control.Question{Place: c.place(), VanishedAreOff: c.Force})
+	question := control.Question{Place: c.place(), VanishedAreOff: c.Force, Stages: !c.Force}
+	census, err := target.askAll(ctx, question)
+	for began := time.Now(); err == nil && census.Untried > 0 && time.Since(began) < trialPatience; {
+		time.Sleep(progressInterval)
+		census, err = target.askAll(ctx, question)
+	}
 	if err == nil && len(census.Gateways)+len(census.There) == 0 && len(census.Silent) > 0 {
 		err = fmt.Errorf("no gateway answers: %w", census.Silent[0])
 	}
@@ -96,6 +106,10 @@ func checkCordon(report status.Report, census control.Census, place control.Plac
 
 // asFound gives the benefit of any doubt to the processes at the place, and to none of their peers.
 func asFound(report status.Report, census control.Census, place control.Place) status.Report {
+	report.Endpoints = slices.DeleteFunc(slices.Clone(report.Endpoints), func(p status.Process) bool {
+		usable, known := census.Usable[opinion.Key(p.Name, p.Epoch)]
+		return known && !usable && !place.Has(p.Host, p.Zone)
+	})
 	return report.WithoutPeers(census.Unheard, place).WithAbsent(slices.Concat(census.Absent, census.Vanished))
 }
 

@@ -13,6 +13,7 @@ import (
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/memory"
+	"fernhollow.example/baton/internal/operate/cluster"
 	"fernhollow.example/baton/internal/operate/control"
 	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/roster"
@@ -63,12 +64,15 @@ func (l lapsing) Lapsed(context.Context) ([]directory.Entry, error) {
 }
 
 // cutOff is a network in which one address cannot be reached.
-type cutOff struct{ transport.Transport }
+type cutOff struct {
+	transport.Transport
+	address string
+}
 
 const nowhere = "nowhere:1"
 
 func (c cutOff) Dial(ctx context.Context, address string) (transport.Conn, error) {
-	if address == nowhere {
+	if address == c.address {
 		return nil, &net.OpError{Op: "dial", Err: syscall.EHOSTUNREACH}
 	}
 	return c.Transport.Dial(ctx, address)
@@ -82,7 +86,7 @@ func TestALapsedStageCountsAtItsHostUnlessItHasEnded(t *testing.T) {
 	place, stage := control.Place{Host: "a"}, roster.Info{Role: roster.Stage, Host: "a"}
 	for address, want := range map[string]string{paused.Addr().String(): "has the last", nowhere: "has the last", "127.0.0.1:0": "nothing runs"} {
 		names := lapsing{memory.New(time.Minute), directory.Record{Name: "m/r0/s0", Address: address, Instance: 1, Meta: stage.Encode()}}
-		census, err := control.AskAll(t.Context(), names, cutOff{tcp.New(tcp.Config{})}, control.Question{Place: place})
+		census, err := control.AskAll(t.Context(), names, cutOff{tcp.New(tcp.Config{}), nowhere}, control.Question{Place: place})
 		must(t, err)
 		if err := checkCordon(status.Report{}, census, place, control.Controls{}); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("at %s, with no peer: %v", address, err)
@@ -124,6 +128,25 @@ func TestAHostsDrainEndsNothingIfThePeerDiesDuringItsWait(t *testing.T) {
 	}
 	if _, err := f.client().Lookup(t.Context(), last.Name()); err != nil {
 		t.Errorf("the last replica has gone: %v", err)
+	}
+}
+
+func TestAPeerThatNoGatewayHasAdmittedIsNoReplica(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	var ports cluster.Ports
+	t.Cleanup(ports.Release)
+	port, err := ports.Choose(1)
+	must(t, err)
+	peer, front := f.on("b"), f.on("c")
+	peer.Listen = fmt.Sprint("127.0.0.1:", port)
+	front.Transport = cutOff{tcp.New(tcp.Config{}), peer.Listen}
+	last, gateway := f.startStage(f.on("a")), f.startGateway(front)
+	eventually(t, "the stage serves", func() bool { return gateway.Ready() == nil && last.Ready() == nil })
+	f.startStage(peer)
+	eventually(t, "the gateway knows of the peer", func() bool { return len(gateway.Holders()) == 2 })
+	if code, _, complaint := runLine(t, "cordon --host a --directory "+f.address); code != 1 || !strings.Contains(complaint, "has the last replica") {
+		t.Errorf("the command exits %d, and says %q", code, complaint)
 	}
 }
 

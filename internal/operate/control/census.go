@@ -35,6 +35,8 @@ const (
 type Question struct {
 	Place
 	Controls Controls `json:"controls,omitzero"`
+	// Stages asks gateways for [Answer.Usable].
+	Stages bool `json:"stages,omitzero"`
 	// VanishedAreOff is the operator's word that machines which have lost their leases, and cannot be reached, are off.
 	VanishedAreOff bool `json:"-"`
 }
@@ -49,6 +51,9 @@ type Answer struct {
 	Quiet []directory.Record `json:"quiet,omitempty"`
 	// Lapsed are those at the place whose leases have run out lately.
 	Lapsed []directory.Record `json:"lapsed,omitempty"`
+	// Usable says whether the gateway has found each of its stages fit for work, by opinion.Key. It is still trying Untried of them.
+	Usable  map[string]bool `json:"usable,omitempty"`
+	Untried int             `json:"untried,omitzero"`
 }
 
 // Work is what gateways have at a place.
@@ -78,6 +83,9 @@ type Census struct {
 	Vanished []directory.Record
 	// Absent are the others there that are listed and silent, or have lapsed, and may yet serve again.
 	Absent []directory.Record
+	// Usable is true for a stage that any gateway can use, and Untried is the sum of theirs.
+	Usable  map[string]bool
+	Untried int
 
 	question Question
 	via      transport.Transport
@@ -89,7 +97,7 @@ func (c Census) Done() bool { return c.Work == Work{} && len(c.Silent) == 0 }
 // AskAll puts a question to the processes that the directory lists, and then to any others that their answers name.
 // Those that an earlier census expects must answer too, or be seen to have ended: a paused one outlives its lease.
 func AskAll(ctx context.Context, names directory.Directory, via transport.Transport, question Question, expected ...directory.Record) (Census, error) {
-	census := Census{question: question, via: via}
+	census := Census{question: question, via: via, Usable: map[string]bool{}}
 	entries, err := names.List(ctx, "")
 	var lapsed []directory.Record
 	if err == nil {
@@ -131,7 +139,7 @@ func lapsedAt(ctx context.Context, names directory.Directory, place Place) (laps
 
 // AskGatewaysAgain is a cheap look at the work. It is blind to gateways that have come since.
 func (c Census) AskGatewaysAgain(ctx context.Context) Census {
-	next := Census{question: c.question, via: c.via}
+	next := Census{question: c.question, via: c.via, Usable: map[string]bool{}}
 	for _, r := range next.ask(ctx, c.Gateways) {
 		next.add(r, true)
 	}
@@ -248,6 +256,10 @@ func (c *Census) add(r reply, serves bool) {
 	}
 	if c.question.Place != (Place{}) {
 		c.Work = Work{c.Open + r.Open, c.Streams + r.Streams, c.Copies + r.Copies}
+	}
+	c.Untried += r.Untried
+	for stage, usable := range r.Usable {
+		c.Usable[stage] = c.Usable[stage] || usable
 	}
 	if r.Controls.Serial > c.Newest.Serial {
 		c.Newest = r.Controls
