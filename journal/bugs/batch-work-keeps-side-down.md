@@ -13,6 +13,6 @@
 
 **Tests.** `TestBatchWorkKeepsASideWithEveryStageDownOnlyWhileResultsLast` and `TestAGatewayThatIsLongStrandedStillFindsItsStages`. The side serves within 40 s, and the batch work finishes there.
 
-**Cost.** None was found. The steps that were in flight beyond the cut run again, as they did when a split healed after 45 s.
+**Cost.** The steps that were in flight beyond the cut run again, as they did when a split healed after 45 s. The batch work now goes on with guests, which may [deliver an old epoch's result](guest-delivers-old-epochs-result.md), as for any other stream on such a side.
 
 **What lost, by argument.** Failing the batch work after 29 s ends requests that can finish. Going on at once runs steps again in a split that heals soon.

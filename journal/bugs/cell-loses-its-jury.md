@@ -17,6 +17,8 @@
 
 **What is left.** The stages still change their names. A gateway whose own jury is gone starts anew, which costs its streams about a second. If both of a stage's other jurors do, it waits for them. In 24 more simulated runs, with 128 stages and three or four gateways lost, no step ran again and no stream failed. The longest wait was 1.5 s after kills, and 4.8 s after losses of power.
 
+A later search for the repeated steps found none in 16 more runs, with six or seven gateways and steps of 10 to 370 ms. No stream failed. The longest waits, of 4.8 and 5.1 s, came after losses of power in which two other gateways became guests. No further fix was built.
+
 **What lost, by argument.**
 
 - At most two seats for a cell cannot be had with two cells. It would also end the leases of a cell that is only cut off from the others.

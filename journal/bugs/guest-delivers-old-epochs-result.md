@@ -28,11 +28,9 @@ Each such result was computed while its epoch's lease ran, and is sent under a l
 
 **A second reading** tried to refute this, and could not. It ranked an old epoch's reply as worse than a failed stream, if only a gateway that knows of the successor fails it. Nothing was built.
 
-- The bug is wider than the first run. Of 8,000 seeds of `make sim MODE=juries`, 12 show it. In 11 of them the stage became a guest first, and a waiting process got the name later, often as the split healed. In some, the gateway had the directory again by then.
+- The bug is wider than the first run. Of 8,000 seeds of `make sim MODE=juries`, 11 showed it. In 10 of them the stage became a guest first, and a waiting process got the name later, often as the split healed. In some, the gateway had the directory again by then.
 - That rule cannot keep the promise. A name changes hands before any watch says so, and no lease of the old name runs meanwhile. In the first run, the gateway never hears of it.
-- In 5 of the 12, the next stage took the result, and stages know of no successors. A gateway could only fail the stream afterwards.
+- In 4 of the 11, the next stage took the result, and stages know of no successors. A gateway could only fail the stream afterwards.
 - So the rule would end streams whose tokens are right, and the audit would still fail such runs.
-
-The count was 11 before [a gateway that hears most machines](last-gateway-waits-for-most-machines.md) went on without the rest. Seed 189 is the new one.
 
 **Test.** `TestKnownAGuestDeliversAResultOfItsOldEpoch`.

@@ -36,23 +36,6 @@ func (d *Detector) EveryStageIsLeased(now clock.Time) bool {
 	return all
 }
 
-// HearsMostMachines is the proof of being in touch for a gateway that has no lease. Its own machine counts.
-func (d *Detector) HearsMostMachines(now clock.Time) bool {
-	isHeard := func(h *Holder) bool {
-		return h.dialed() && h.Link.Session().Greeted() && h.Link.Session().HeardSince(now-CutOffTime)
-	}
-	machines, heard := 1, 1
-	for _, m := range d.domains {
-		if m == d.own {
-			continue
-		}
-		if machines++; slices.ContainsFunc(m.holders, isHeard) {
-			heard++
-		}
-	}
-	return 2*heard > machines
-}
-
 // FleetIsBehind reports whether round trips have lately queued for over a permit with most holders, and still do with
 // some. It goes by those that prove a lease, since the others' figures may be old.
 func (d *Detector) FleetIsBehind(now clock.Time) bool {

@@ -20,15 +20,15 @@ func (s *Gateway) MayStartAnew(now clock.Time) bool {
 }
 
 // neededToStartAnew returns the holders and vacancies of the stages at which nobody has a lease. Those that can become
-// guests with their state end the wait. It returns none while a stream's results may be beyond a cut of the gateway,
+// guests with their state end the wait. It returns none while a stream's results may be beyond a cut,
 // since going on without them would run a healthy stage's steps again.
 func (s *Gateway) neededToStartAnew(now clock.Time) []link.Peer {
-	needed, leased, mayBeCutOff := s.Vacancies(now), map[int]bool{}, !s.health.HearsMostMachines(now)
+	needed, leased := s.Vacancies(now), map[int]bool{}
 	for _, l := range s.view.listed {
 		session := l.Link.Session()
 		switch {
 		case session == nil || l.Verdict == health.Gone:
-		case mayBeCutOff && keepsResultsInSilence(l, now):
+		case keepsResultsInSilence(l, now):
 			return nil
 		case session.Proven(now):
 			leased[l.Stage] = true

@@ -168,7 +168,7 @@ var juryMutants = []policyMutant{
 		{"gateway/steer/stake.go", "silence < wire.ResultsTime+", "silence < wire.BatchPatience+"},
 	}},
 	{"but not while results are kept there", "TestBatchWorkKeepsASideWithEveryStageDownOnlyWhileResultsLast", []patch{
-		{"gateway/steer/stake.go", "!s.health.HearsMostMachines(now)", "false"},
+		{"gateway/steer/stake.go", "silence > health.CutOffTime", "false"},
 	}},
 	{"a stage that has lost its jury takes any invitation", "TestTheLastGatewayGoesOnWithItsStreamsAndNoDirectory", []patch{
 		{"jury/guests.go", "return c.KeepsInstance(now) && c.Stranded(now)", "return false"},

@@ -62,20 +62,13 @@ func loseGatewaysAndMachines(t *testing.T, machines int, later time.Duration) (f
 	return int(survivor.owner.Stats().Failed)
 }
 
-// At first the gateway still has a lease, and later it has none under which it could give a stage up.
-func TestTheLastGatewayOutlastsAMachineToo(t *testing.T) {
+// To the gateway this may be a split, in which going on would run healthy stages' steps again.
+func TestKnownTheLastGatewayHasAStreamOnASilentStage(t *testing.T) {
 	t.Parallel()
-	for later := time.Second; later < 3*time.Second; later += 200 * time.Millisecond {
-		if failed := loseGatewaysAndMachines(t, 1, later); failed > 0 {
-			t.Errorf("measured: with a loss after %v, %d streams failed", later, failed)
-		}
-	}
-}
-
-// To the gateway this is the small side of a split, in which going on would run healthy stages' steps again.
-func TestKnownTheLastGatewayLosesMostMachinesToo(t *testing.T) {
-	t.Parallel()
-	known.Fails(t, "last-gateway-waits-for-most-machines", atMost("streams that failed", loseGatewaysAndMachines(t, 2, 0), 0))
+	expectNil(t, atMost("streams that failed while it still had a lease", loseGatewaysAndMachines(t, 1, 0), 0))
+	withMost, atLeaseEnd := loseGatewaysAndMachines(t, 2, 0), loseGatewaysAndMachines(t, 1, 1700*time.Millisecond)
+	t.Logf("%d streams failed with most machines, and %d with one at the lease's end", withMost, atLeaseEnd)
+	known.Fails(t, "last-gateway-waits-for-silent-stage", atMost("streams that failed", withMost+atLeaseEnd, 0))
 }
 
 func TestAGatewayThatWakesFindsTheGuestThatItMissed(t *testing.T) {
