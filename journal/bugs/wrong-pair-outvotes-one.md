@@ -31,3 +31,5 @@ The first fix had loosened two tests: `TestDeadVotersShieldNoWrongMachine` from 
 **Wrong guesses.** A sitter's answer to the reference was first kept without its seed, so a better reference made sound machines look wrong. And a pair that defied the reference went on serving while the dead could still overturn it.
 
 **What is left, and why.** A fault can spare the first input and the reference. If two machines share it, and the sound ones but one have been gone for over a minute, the pair wins. That is `wrong-pair-outvotes-remnant`. A gateway sees exactly the same when a fleet has been scaled down to three and the single machine is wrong. Waiting for ever would not end it either: once the last sound machine has gone too, nobody disagrees. More references would make it rarer, at one probe each.
+
+**Later.** [A pair no longer wins there](wrong-pair-outvotes-remnant.md).

@@ -20,7 +20,7 @@ func (s *Gateway) settle(e *exam, now clock.Time) {
 	if lead <= 0 && len(coming) > 0 {
 		return
 	}
-	final := !slices.ContainsFunc(e.sitters, s.defiesReference) && poll.Final(s.unheard(e, now))
+	final := !slices.ContainsFunc(e.sitters, s.defiesReference) && poll.Final(s.unheard(e, now)) && !s.lacksQuorum(e, poll.Winner(), now)
 	reserves := s.reserves(e, lead == 0 || e.earlier.Answer != 0 || !final)
 	if _, lead := poll.Lead(append(machinesOf(reserves), coming...)...); (lead <= 0 || !final) && len(reserves) > 0 {
 		if len(coming) == 0 {
@@ -50,6 +50,20 @@ func (s *Gateway) settle(e *exam, now clock.Time) {
 	if differ(e.earlier.Answer, right.Answer) {
 		e.earlier = right
 	}
+}
+
+// lacksQuorum reports whether a side has under half of the panel that its stage once filled, and an opponent
+// that may be alive. The machines that have gone might all have backed that one, however long ago they went.
+func (s *Gateway) lacksQuorum(e *exam, ahead wire.Tally, now clock.Time) bool {
+	c := &s.checks.courts[e.stage]
+	if 2*ahead.Machines >= min(c.findings.Machines, panelSize) {
+		return false
+	}
+	opposes := func(t *sitter) bool {
+		hasSay := !t.conduct.lost || slices.ContainsFunc(c.lostLately(now), func(v lostVoter) bool { return v.listing == t.listing })
+		return hasSay && differ(t.answer, ahead.Answer) && (t.admitted() || s.adjourned(e) && t.conduct.standing != wire.Convicted)
+	}
+	return slices.ContainsFunc(e.sitters, opposes) || s.adjourned(e) && len(s.unheard(e, now)) > 0
 }
 
 // poll has the answers of some sitters. Convicts can only back an answer, or they could outvote all who serve.

@@ -32,7 +32,10 @@ func TestAFaultThatNoAbsentVoterHasMetGetsNoWork(t *testing.T) {
 	s.spoilSlyly(0)
 	s.runFor(5 * time.Second)
 	s.expectNoWrongAnswers()
-	s.runFor(40 * time.Second) // they might have been started again, and backed it
+	s.runFor(40 * time.Second)
+	s.expectOut() // they might have backed it
+	s.joinChecked(5, false)
+	s.runFor(5 * time.Second)
 	s.expectOut(s.processes[0].name)
 	s.expectService()
 }

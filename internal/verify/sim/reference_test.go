@@ -155,9 +155,66 @@ func TestADrawLastsOnlyUntilASecondSoundMachineVotes(t *testing.T) {
 	}
 }
 
-func TestKnownAWrongPairOutvotesWhatIsLeftOfAFleet(t *testing.T) {
-	d := newLongDeserted(t, 5, 3, (*dispute).kill, oneCheckedStage)
-	d.spoilSlyly(0, 1)
+func TestAWrongMinorityDoesNotOutvoteWhatIsLeftOfAFleet(t *testing.T) {
+	for wrong := 1; wrong <= 2; wrong++ {
+		for name, leave := range departures {
+			for event, play := range map[string]func(*dispute){
+				"nothing":              func(*dispute) {},
+				"a gateway joins":      func(d *dispute) { d.startGateway(1) },
+				"the gateway restarts": func(d *dispute) { d.crash(d.gateway(), betweenTurns, false, false)() },
+				"the sound one pauses": func(d *dispute) { d.freezeFor(d.sound[0], betweenTurns, 20*time.Second) },
+				"the sound one restarts": func(d *dispute) {
+					d.kill(d.sound...)
+					d.runFor(10 * time.Second)
+					d.startAgain(d.sound)
+				},
+				"the wrong ones restart": func(d *dispute) {
+					d.kill(d.wrong...)
+					d.runFor(10 * time.Second)
+					d.startAgain(d.wrong)
+				},
+			} {
+				t.Run(fmt.Sprint(wrong, name, "/", event), func(t *testing.T) {
+					d := newLongDeserted(t, 2*wrong+1, wrong+1, leave, oneCheckedStage)
+					d.wrong, d.sound = d.sound[:wrong], d.sound[wrong:]
+					d.spoilSlyly([]int{0, 1}[:wrong]...)
+					d.runFor(5 * time.Second)
+					play(d)
+					d.runFor(70 * time.Second)
+					d.expectNoWrongAnswers()
+					for i := range wrong {
+						d.sound = append(d.sound, d.joinChecked(10+i, false))
+					}
+					d.runFor(5 * time.Second)
+					d.expectRulingsStand()
+					d.expectService()
+				})
+			}
+		}
+	}
+}
+
+func TestAVoteWithNoQuorumEndsAMinuteAfterItsOpponent(t *testing.T) {
+	d := newLongDeserted(t, 5, 3, (*dispute).drain, oneCheckedStage)
+	d.spoilSlyly(0)
+	d.runFor(5 * time.Second)
+	d.kill(d.sound[0])
+	d.runFor(65 * time.Second)
+	d.expectService()
+}
+
+func TestThreeMachinesOutvoteOneInAnyShrunkenFleet(t *testing.T) {
+	d := newLongDeserted(t, 9, 4, (*dispute).drain, oneCheckedStage)
+	d.spoilSlyly(0)
+	d.runFor(5 * time.Second)
+	d.expectOut(d.sound[0].name)
+	d.expectService()
+}
+
+// Nothing tells it from the test above.
+func TestKnownThreeWrongMachinesOutvoteWhatIsLeftOfAFleet(t *testing.T) {
+	d := newLongDeserted(t, 9, 4, (*dispute).drain, oneCheckedStage)
+	d.spoilSlyly(0, 1, 2)
 	d.runFor(5 * time.Second)
 	known.Fails(t, "wrong-pair-outvotes-remnant", atMost("wrong answers", d.wrongAnswers(), 0))
 }

@@ -79,13 +79,15 @@ func TestAThirdMachineOverturnsEveryRulingOfAWrongOne(t *testing.T) {
 	s.expectService()
 }
 
-func TestATieDoesNotWaitForEverForALostMachine(t *testing.T) {
+func TestAnotherMachineSettlesATieInPlaceOfALostOne(t *testing.T) {
 	s := newChecked(t, 0)
 	s.joinChecked(1, false)
 	bad := s.joinChecked(0, false)
 	s.crash(s.joinChecked(2, false), betweenTurns, false, false)
 	s.spoilSlyly(0)
 	s.runFor(70 * time.Second)
+	s.joinChecked(3, false)
+	s.runFor(5 * time.Second)
 	s.expectOut(bad.name)
 	s.expectService()
 }
