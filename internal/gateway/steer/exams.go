@@ -81,6 +81,8 @@ func (s *Gateway) examine(subject *listing, now clock.Time) {
 		e.seed, e.specimen, e.earlier = d.Seed, d.Specimen, d.Right
 	} else if subject.conduct.replays {
 		e.specimen, e.precedent = s.specimenFor(subject, now)
+	} else if s.isAlone(subject) {
+		e.seed = subject.conduct.past.nextSeed(e.seed)
 	}
 	tries := func(other *exam) bool {
 		return other.stage == e.stage && other.untried() && sameRequest(other.specimen, e.specimen)
@@ -170,6 +172,7 @@ func (s *Gateway) takeChecked(l *listing, m *wire.Checked, now clock.Time) {
 		if t.answer != 0 && e.specimen.Exists() {
 			l.conduct.precedent = wire.Precedent{Specimen: e.specimen, Answer: t.answer}
 		}
+		s.compareWithPast(e, t, now)
 		upheld := t.answer != 0 && t.answer == e.earlier.Answer && !t.admitted()
 		if !e.hasPanel && !upheld && (t.answer != 0 || e.specimen.Exists()) { // some engine has computed a specimen
 			s.askPanel(e, now)
@@ -181,6 +184,9 @@ func (s *Gateway) takeChecked(l *listing, m *wire.Checked, now clock.Time) {
 		s.convict(l, now)
 	default:
 		t.firm, t.referenceSeed, t.reference = m.Answer != 0, m.ReferenceSeed, m.Reference
+		if t.firm && !e.disputed && !l.conduct.replays && s.isAlone(l) {
+			l.conduct.past.keep(e.seed, t.answer)
+		}
 	}
 	s.advance(e, now)
 }

@@ -21,6 +21,7 @@ type court struct {
 	open      bool          // there is news to count, or a holder that is not admitted
 	adjourned bool          // its holders get no work, since a dispute is open
 	lost      []lostVoter
+	crashed   *listing   // the latest admitted holder to go, unless that was drained
 	sought    bool       // its start has been seen: see seekReference
 	metAt     clock.Time // when a holder first told its standing
 }
@@ -45,6 +46,11 @@ func (c *checks) noteLost(l *listing, now clock.Time) {
 	if court := &c.courts[l.Stage]; (l.admitted() || l.untold()) && !l.conduct.lost {
 		l.conduct.lost = true
 		court.lost = append(court.absentees([]*listing{l}, now), lostVoter{l, now, l.Verdict == health.Gone || l.Leaving})
+		if l.admitted() && l.Leaving {
+			court.crashed = nil
+		} else if l.admitted() {
+			court.crashed = l
+		}
 	}
 }
 
@@ -99,14 +105,14 @@ func (s *Gateway) winners(stage int, now clock.Time) []*listing {
 	return alive
 }
 
-// dropLapsedFindings lets an operator stop a stage's processes, and start others with new weights.
+// dropLapsedFindings lets an operator drain a stage's processes, and start others with new weights.
 // Once a holder has lost a vote they stay, since a restart of all looks the same and must not let the loser in.
 func (s *Gateway) dropLapsedFindings(stage int, now clock.Time) {
 	c, column := &s.checks.courts[stage], s.column(stage)
 	if len(column) > 0 && column[0].info.Program != c.program {
-		c.findings, c.lost, c.program = wire.Docket{}, nil, column[0].info.Program
+		c.findings, c.lost, c.crashed, c.program = wire.Docket{}, nil, nil, column[0].info.Program
 	}
-	if !c.findings.Contested && len(s.winners(stage, now)) == 0 {
+	if !c.findings.Contested && c.crashed == nil && len(s.winners(stage, now)) == 0 {
 		c.findings = wire.Docket{}
 	}
 }

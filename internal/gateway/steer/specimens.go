@@ -53,7 +53,11 @@ func (s *Gateway) specimenFor(subject *listing, now clock.Time) (specimen wire.S
 	specimen = s.latestSpecimen(subject.Stage)
 	var peers []*listing
 	if subject.conduct.awaitsEntry() || !specimen.Exists() {
-		peers = slices.DeleteFunc(s.winners(subject.Stage, now), func(l *listing) bool { return l.conduct.precedent.Answer == 0 })
+		peers = s.winners(subject.Stage, now)
+		if last := s.checks.courts[subject.Stage].crashed; len(peers) == 0 && last != nil && last.admitted() {
+			peers = append(peers, last)
+		}
+		peers = slices.DeleteFunc(peers, func(l *listing) bool { return l.conduct.precedent.Answer == 0 })
 	}
 	if len(peers) == 0 {
 		return specimen, answer

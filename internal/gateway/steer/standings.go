@@ -36,6 +36,7 @@ type conduct struct {
 	firstReplay wire.Precedent
 	// upheld has its answers that have won disputes, by seed.
 	upheld map[uint64]uint64
+	past   pastAnswers
 	lost   bool // its exit has been noted
 }
 

@@ -174,8 +174,8 @@ func TestSilentPeersDelayNoSoundNewcomer(t *testing.T) {
 	s.expect(admitted, "it has yet to be admitted")
 }
 
-// Its peer computes wrongly, and had nobody to be compared with. One that dies unheard may only be paused, so that takes a minute more.
-func TestAPeerThatHasGoneKeepsNoNewcomerOut(t *testing.T) {
+// Its peer computes wrongly, and had nobody to be compared with.
+func TestAPeerThatWasDrainedKeepsNoNewcomerOut(t *testing.T) {
 	for _, heard := range []bool{true, false} {
 		s := newChecked(t, 1, replaying)
 		flawed := s.processes[0]
@@ -184,10 +184,12 @@ func TestAPeerThatHasGoneKeepsNoNewcomerOut(t *testing.T) {
 		s.runFor(time.Second)
 		heal := s.block(flawed, s.gateway())
 		s.runFor(3 * time.Second)
-		s.crash(flawed, betweenTurns, false, false)
+		flawed.drain()
 		if heard {
 			heal()
-		} else {
+		}
+		s.await("the drain's end", func() bool { return flawed.dead })
+		if !heard {
 			s.runFor(time.Minute)
 		}
 		s.runFor(4 * time.Second)

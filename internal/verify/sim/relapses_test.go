@@ -64,3 +64,54 @@ func TestKnownALoserOutlastsAllThatRememberItsVote(t *testing.T) {
 	known.Fails(t, "loser-outlasts-its-witnesses", atMost("wrong answers", d.wrongAnswers(), 0))
 	d.expectRulingsStand()
 }
+
+func TestAWrongProcessDoesNotSucceedAStageThatHasCrashed(t *testing.T) {
+	for kind, change := range map[string]func(*setup){"first answer": oneCheckedStage, "specimen": replaying} {
+		for _, machines := range []int{1, 3} {
+			for _, silent := range []bool{false, true} {
+				t.Run(fmt.Sprint(kind, machines, silent), func(t *testing.T) {
+					d := &dispute{script: newChecked(t, machines, change)}
+					d.request(20, 10)
+					d.runFor(5 * time.Second)
+					for _, p := range d.processes[:machines] {
+						d.crash(p, betweenTurns, silent, false)
+					}
+					d.runFor(2 * time.Minute)
+					d.wrong = []*process{d.joinChecked(0, true)}
+					d.expectNoWrongAnswers()
+					d.sound = []*process{d.joinChecked(1, false)}
+					d.expectRulingsStand()
+					d.expectService()
+				})
+			}
+		}
+	}
+}
+
+// The fault spares the first input.
+func TestAStagesOnlyMachineIsComparedWithItsEarlierAnswers(t *testing.T) {
+	d := &dispute{script: newChecked(t, 1, oneCheckedStage)}
+	d.wrong = []*process{d.processes[0]}
+	d.runFor(time.Minute)
+	d.expectService()
+	d.spoilSteadily()
+	d.runFor(5 * time.Second)
+	d.expectRulingsStand()
+	d.kill(d.wrong...)
+	d.runFor(5 * time.Second)
+	d.startAgain(d.wrong)
+	d.expectNoWrongAnswers()
+	d.sound = []*process{d.joinChecked(1, false)}
+	d.expectRulingsStand()
+	d.expectService()
+}
+
+// Nothing tells it from the new weights of TestADrainOfEveryProcessMakesWayForOtherWeights.
+func TestKnownAWrongProcessSucceedsAStageThatWasDrained(t *testing.T) {
+	d := &dispute{script: newChecked(t, 1, oneCheckedStage)}
+	d.runFor(5 * time.Second)
+	d.drain(d.processes[0])
+	d.runFor(10 * time.Second)
+	d.joinChecked(0, true)
+	known.Fails(t, "wrong-engine-takes-sound-name", atMost("wrong answers", d.wrongAnswers(), 0))
+}

@@ -1,0 +1,17 @@
+# A stage's only process was compared with just one earlier answer
+
+**Found by** a model tester on related code, and shown again in the simulator.
+
+**How it showed.** The only process of a stage went wrong after a minute, in a way that spared its first input. It repeated each fresh input faithfully, and was never found.
+
+**Cause.** Its answers to fresh inputs were thrown away. A reference needs two voters.
+
+**Fix.** A gateway keeps up to 16 such answers, and every second check repeats one. A changed answer convicts the process, and its successors must give the earlier one.
+
+**Test.** `TestAStagesOnlyMachineIsComparedWithItsEarlierAnswers`.
+
+**Cost.** No further probe. The process gets half as many fresh inputs.
+
+**Option.** A reference with one voter was not built. It is only one more input, and costs a probe in every check.
+
+**What the checks still miss.** A gateway has only the answers that it has asked for itself. An engine that replays is compared on its first specimen alone.
