@@ -10,6 +10,8 @@ import (
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/verify/known"
+	"fernhollow.example/baton/internal/wire"
 )
 
 func TestAConvictionRepeatsNoStepAtEarlierStages(t *testing.T) {
@@ -90,4 +92,57 @@ func TestAConvictionRepeatsNoEarlierStepOfAPromptThatBeganFromState(t *testing.T
 			})
 		}
 	}
+}
+
+// convict has a machine lose a vote at this very moment.
+func (s *script) convict(p *process) {
+	s.gateway().turn(func(now time.Duration) {
+		peer := s.peerOf(p)
+		s.gateway().owner.Advise(peer, &wire.Convictions{Makers: wire.Makers{peer.Maker()}}, now)
+	})
+}
+
+// stepsAt counts the steps that a stage has run for a client.
+func (s *script) stepsAt(c *client, stage int) (steps int) {
+	for _, e := range s.record {
+		if e.Kind == record.Stepped && e.Stage == stage && slices.Contains(c.generations, e.Generation) {
+			steps += e.Count
+		}
+	}
+	return steps
+}
+
+// An older stream outgrows the memory that it shares with a prompt, whose middle stage is on another machine.
+func TestKnownAConvictionRepeatsEarlierStepsOfAPreemptedPrompt(t *testing.T) {
+	again := 0
+	for seed := range uint64(6) {
+		s := newSeededScript(t, seed, roomFor(2, 512), func(s *setup) {
+			s.checked, s.ownHosts, s.cost, s.disks = true, true, 3*time.Millisecond, true
+		})
+		s.awaitTokens(s.unrefused(0, 500, 100), 1)
+		bad := s.startStage(1, 1, "", false)
+		s.runFor(100 * time.Millisecond)
+		c := s.unrefused(0, 800, 5)
+		s.flaws = append(s.flaws, flaw{replica: 1, stage: 1, share: 1, spares: func(seed uint32) bool { return seed != c.seed() }})
+		if !s.runUntil(10*time.Second, func() bool { return c.preemptions > 0 }) {
+			continue
+		}
+		s.runFor(time.Duration(seed) * 20 * time.Millisecond)
+		s.convict(bad)
+		s.awaitRightAnswer(c)
+		again += s.stepsAt(c, 0) - c.positions()
+	}
+	known.Fails(t, "conviction-redoes-preempted-prompt", atMost("steps that ran again at the first stage", again, 0))
+}
+
+// The fault spares the prompt, so the last stage gets the same inputs again.
+func TestKnownAConvictionRepeatsStepsAtLaterStages(t *testing.T) {
+	s := newChecked(t, 3)
+	c := s.request(3900, 20)
+	s.runFor(time.Second)
+	bad := s.at(c, 0)
+	s.flaws = append(s.flaws, flaw{replica: bad.info.Replica, share: 1, spares: func(seed uint32) bool { return seed == c.seed() }})
+	s.convict(bad)
+	s.awaitRightAnswer(c)
+	known.Fails(t, "conviction-redoes-later-stages", atMost("steps that ran again at the last stage", s.stepsAt(c, 1)-c.positions(), 0))
 }
