@@ -75,13 +75,14 @@ func (s *Gateway) examine(subject *listing, now clock.Time) {
 		return
 	}
 	e := &exam{stage: subject.Stage, seed: s.config.Random.Uint64(), began: now, sitters: []*sitter{{listing: subject, askedAt: now, awaited: true}}}
-	if d, retakes := s.disputeFor(subject); retakes && d.Open() {
+	switch d, retakes := s.disputeFor(subject); {
+	case retakes && d.Open():
 		return // it is called to the adjourned exam
-	} else if retakes {
+	case retakes:
 		e.seed, e.specimen, e.earlier = d.Seed, d.Specimen, d.Right
-	} else if subject.conduct.replays {
+	case subject.conduct.replays:
 		e.specimen, e.precedent = s.specimenFor(subject, now)
-	} else if s.isAlone(subject) {
+	case s.isAlone(subject):
 		e.seed = subject.conduct.past.nextSeed(e.seed)
 	}
 	tries := func(other *exam) bool {
