@@ -146,7 +146,7 @@ func TestAStreamOfAnOutvotedMachineFailsWhileVotersAreAway(t *testing.T) {
 }
 
 func TestARestartClearsNoMachineThatWasConvictedAlone(t *testing.T) {
-	for kind, change := range map[string]func(*setup){"first answer": oneCheckedStage, "specimen": replaying} {
+	for kind, change := range map[string]func(*setup){"first answer": oneCheckedStage, "no other answer": oneCheckedStage, "specimen": replaying} {
 		for exit, leave := range map[string]func(*dispute){
 			"kill":  func(d *dispute) { d.kill(d.sound...) },
 			"drain": func(d *dispute) { d.sound[0].drain() },
@@ -161,6 +161,9 @@ func TestARestartClearsNoMachineThatWasConvictedAlone(t *testing.T) {
 				d.request(20, 10)
 				d.runFor(time.Second)
 				d.spoil(d.wrong[0], 1)
+				if kind == "no other answer" {
+					d.flaws[0].spares = func(seed uint32) bool { return !sparesFirstInput(seed) }
+				}
 				d.awaitConviction(d.wrong[0])
 				d.kill(d.wrong...)
 				d.runFor(5 * time.Second)
@@ -309,9 +312,10 @@ func TestAMachineThatMissedADisputeTakesItsExam(t *testing.T) {
 
 func TestAVoterThatRestartsUnderAnotherNameIsBack(t *testing.T) {
 	for restarts := 1; restarts <= 3; restarts++ {
-		s := newChecked(t, 3, oneCheckedStage, func(s *setup) { s.hosts = 10 })
+		s := newChecked(t, 1, oneCheckedStage, func(s *setup) { s.hosts = 10 })
+		voter, bad := s.processes[0], s.joinChecked(1, false) // the oldest, which would win a tie
+		s.joinChecked(2, false)
 		s.runFor(time.Second)
-		voter := s.processes[0]
 		for i := range restarts {
 			s.crash(voter, betweenTurns, false, false)
 			s.runFor(time.Second)
@@ -320,7 +324,7 @@ func TestAVoterThatRestartsUnderAnotherNameIsBack(t *testing.T) {
 		s.runFor(5 * time.Second)
 		s.spoilSlyly(1)
 		s.runFor(5 * time.Second)
-		s.expectOut(s.processes[1].name)
+		s.expectOut(bad.name)
 		s.expectService()
 	}
 }

@@ -128,7 +128,7 @@ var checksMutants = []policyMutant{
 	{"a tie waits for a silent machine", "TestATieWaitsForAMachineThatIsAway", []patch{
 		{"gateway/steer/disputes.go", "return l.conduct.lost })", "return true })"},
 	}},
-	{"a tie waits for a lost machine", "TestATieWaitsForAMachineThatIsAway", []patch{
+	{"a vote waits for a lost machine", "TestMachinesWithOneFaultDoNotWinWhileSoundOnesAreAway", []patch{
 		{"gateway/steer/view.go", "s.checks.noteLost(l, now)", ""},
 	}},
 	{"a new gateway waits for absent voters", "TestMachinesWithOneFaultDoNotWinWhileSoundOnesAreAway", []patch{
