@@ -56,7 +56,7 @@ func (s *script) computedTwice(c *client, before int) (again int) {
 
 func TestAConvictionRepeatsNoEarlierStepOfAPromptThatBeganFromState(t *testing.T) {
 	for _, kind := range []string{"a cached prefix", "a wrong cached prefix", "a resume", "a resume from a wrong cached prefix"} {
-		for _, seed := range []uint64{0, 1, 30, 46, 54} {
+		for _, seed := range []uint64{0, 1, 30, 38, 46, 54, 58, 70} {
 			t.Run(fmt.Sprint(kind, seed), func(t *testing.T) {
 				s := newSeededScript(t, seed, ownMachines, cachesForLong, func(s *setup) {
 					s.checked, s.standby = true, []placement.Standby{placement.Never, placement.Always}[seed/2%2]
