@@ -194,12 +194,14 @@ func (s *Gateway) admitOrExamine(l *listing, now clock.Time) {
 }
 
 // admitIfAllHaveTold waits for the findings of peers, which may have an exam that the newcomer has yet to take.
-// An older one that is out of reach gets as long as any absent voter, unless an admitted peer can speak for it.
+// If none has told any, an older one that is out of reach gets as long as an absent voter. That takes a directory,
+// without which the dead stay listed.
 func (s *Gateway) admitIfAllHaveTold(l *listing, now clock.Time) {
 	column := s.column(l.Stage)
-	unvouched := !slices.ContainsFunc(column, (*listing).admitted)
+	unvouched := s.checks.courts[l.Stage].findings.Machines == 0 && !slices.ContainsFunc(column, (*listing).admitted)
+	listedLive := !wire.Ungranted(s.links.Identity().Epoch) && !s.links.DirectoryIsLate(now)
 	awaited := func(peer *listing) bool {
-		mayRemember := unvouched && peer.joined() < l.joined() && now-peer.listedAt < examTime
+		mayRemember := unvouched && listedLive && peer.joined() < l.joined() && now-peer.listedAt < examTime
 		return peer.untold() && (mayRemember || !peer.outOfReach(now))
 	}
 	if !slices.ContainsFunc(column, awaited) {

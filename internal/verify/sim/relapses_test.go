@@ -115,3 +115,31 @@ func TestKnownAWrongProcessSucceedsAStageThatWasDrained(t *testing.T) {
 	d.joinChecked(0, true)
 	known.Fails(t, "wrong-engine-takes-sound-name", atMost("wrong answers", d.wrongAnswers(), 0))
 }
+
+// With no directory, a dead stage stays in a gateway's saved view.
+func TestADeadPeerKeepsNoGuestOutWhileTheDirectoryIsDown(t *testing.T) {
+	s := withJuries(t, 1, 1, replicas(2), func(s *setup) { s.stages, s.checked, s.ownHosts = 1, true, true })
+	s.directory.outage()
+	s.runFor(3 * time.Second)
+	all := slices.Clone(s.processes)
+	for _, p := range all {
+		p.die(true)
+	}
+	for _, p := range all[1:] {
+		s.restart(p)
+	}
+	s.runFor(10 * time.Second)
+	(&dispute{script: s}).expectOneServes()
+}
+
+func TestAPeerThatIsOutOfReachDelaysNoSuccessorOfOneThatWasHeard(t *testing.T) {
+	d := &dispute{script: newChecked(t, 2, oneCheckedStage)}
+	d.runFor(time.Second)
+	d.kill(d.gateway())
+	d.block(d.processes[0], d.startGateway(1))
+	d.runFor(5 * time.Second)
+	d.kill(d.processes[1])
+	d.runFor(5 * time.Second)
+	d.joinChecked(1, false)
+	d.expectOneServes()
+}
