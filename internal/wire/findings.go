@@ -40,6 +40,8 @@ type Dispute struct {
 	Specimen Specimen
 	// Right is the answer that has won, if one has.
 	Right Tally
+	// Only, if set, is the one machine whose processes must give that answer. It has since given another, and either may be wrong.
+	Only string
 }
 
 // Open reports whether the vote still waits for absent machines.
@@ -54,6 +56,7 @@ func disputeFields(c *codec.Codec, d *Dispute) {
 	c.Count(&d.Number)
 	d.Specimen.fields(c)
 	d.Right.fields(c)
+	c.String(&d.Only)
 }
 
 // Docket is what the votes on one stage have shown. Owners and holders tell each other, so that

@@ -6,11 +6,13 @@
 
 **Cause.** Its answers to fresh inputs were thrown away. A reference needs two voters.
 
-**Fix.** A gateway keeps up to 16 such answers, and every second check repeats one. A changed answer convicts the process, and its successors must give the earlier one.
+**Fix.** A gateway keeps up to 16 such answers, and every second check repeats one. A changed answer convicts the process, and its successors on that machine must give the earlier one.
 
 **Test.** `TestAStagesOnlyMachineIsComparedWithItsEarlierAnswers`.
 
 **Cost.** No further probe. The process gets half as many fresh inputs.
+
+**Wrong guess.** The earlier answer first bound every machine. A model tester showed that it can be the wrong one, and then kept sound machines out. The test is `TestAMachineThatChangedItsAnswerKeepsNoOtherOut`.
 
 **Option.** A reference with one voter was not built. It is only one more input, and costs a probe in every check.
 

@@ -141,7 +141,9 @@ func (s *Gateway) disputeFor(l *listing) (d wire.Dispute, exists bool) {
 	return d, false
 }
 
-func (l *listing) suits(d wire.Dispute) bool { return d.Specimen.Exists() == l.conduct.replays }
+func (l *listing) suits(d wire.Dispute) bool {
+	return d.Specimen.Exists() == l.conduct.replays && (d.Only == "" || d.Only == l.Host)
+}
 
 // noteUpheld spares the sitters that have the winning answer from taking the exam again.
 func (s *Gateway) noteUpheld(e *exam) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // This file compares a stage's only holder with its own earlier answers. Its first answer alone would miss
@@ -33,11 +34,11 @@ func (p *pastAnswers) keep(seed, answer uint64) {
 	}
 }
 
-// compareWithPast convicts a sitter that has changed its answer, and has newcomers give the earlier one.
+// compareWithPast convicts a sitter that has changed its answer, and has newcomers on its machine give the earlier one.
 func (s *Gateway) compareWithPast(e *exam, t *sitter, now clock.Time) {
 	past := &t.conduct.past
 	if i := slices.Index(past.seeds, e.seed); i >= 0 && differ(t.answer, past.answers[i]) {
-		s.noteRuling(e, t.alone(past.answers[i]), now)
+		s.noteDispute(e.stage, wire.Dispute{Seed: e.seed, Right: t.alone(past.answers[i]), Only: t.Host}, now)
 		s.convict(t.listing, now)
 	}
 }

@@ -143,3 +143,22 @@ func TestAPeerThatIsOutOfReachDelaysNoSuccessorOfOneThatWasHeard(t *testing.T) {
 	d.joinChecked(1, false)
 	d.expectOneServes()
 }
+
+// Here it is the earlier answers that were wrong.
+func TestAMachineThatChangedItsAnswerKeepsNoOtherOut(t *testing.T) {
+	d := &dispute{script: newChecked(t, 0, oneCheckedStage)}
+	d.spoilSteadily()
+	first := d.joinChecked(0, false)
+	d.runFor(30 * time.Second)
+	d.flaws[0].spares = func(uint32) bool { return true }
+	d.awaitConviction(first)
+	d.drain(first)
+	d.runFor(10 * time.Second)
+	d.sound = []*process{d.joinChecked(1, false)}
+	d.runFor(5 * time.Second)
+	d.expectRulingsStand()
+	d.expectService()
+	d.sound = append(d.sound, d.joinChecked(0, false))
+	d.runFor(5 * time.Second)
+	d.expectRulingsStand()
+}
