@@ -27,6 +27,7 @@ type search struct {
 	// lost has the stages whose first holder has declined or gone, and best the best answer so far for each stage.
 	lost  map[int]bool
 	best  map[int]located
+	more  []located   // all answers with results that the client lacks
 	asked []*question // by stage, or nil
 	scout *scout      // nil for a resume
 	again bool        // some answer was pending
@@ -62,6 +63,7 @@ func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
 	}
 	found := pending.found()
 	s.endSearch(g)
+	s.noteRunnersUp(pending, found)
 	if len(found) == 0 {
 		s.Settle(g)
 		return false
@@ -173,6 +175,9 @@ func (s *Gateway) takeAnswer(p *owner.Peer, m *wire.Answer, now clock.Time) {
 	case m.Length > 0 && !listingOf(p).conduct.miscomputes():
 		if m.Role == wire.Copying {
 			s.noteFoundCopy(g, holderOf(p), m.Length)
+		}
+		if m.Role == wire.Current && m.Length >= g.Length() {
+			pending.more = append(pending.more, located{*m, p})
 		}
 		if best := pending.best[p.Stage]; best.Length == 0 || isBetter(g, *m, best.Answer) {
 			pending.best[p.Stage] = located{*m, p}

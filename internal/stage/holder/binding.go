@@ -105,6 +105,7 @@ type tenure struct {
 	hasCursor bool // see wire.Bind
 	cut       bool // its stream did not complete, so a resume is likely
 	replaced  bool // see wire.Unbind
+	ran       ran  // of a copy that was current before
 	// An ended binding's results stay until retireUntil. From firmUntil on, they may leave the memory: see shelf.go.
 	retireUntil, firmUntil clock.Time
 	service                service
@@ -214,7 +215,11 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		if b.remnant {
 			h.revive(b, m)
 		}
+		before := ran{b.log.Len(), b.surelyDelivered()}
 		h.detach(b, m.Binding, now)
+		if m.Earlier == m.Generation {
+			b.ran = before
+		}
 		h.assign(b, o, m, now)
 		h.takeOver(b, m, blanked, named, now)
 		h.passNamesOn(b, saved)
@@ -423,8 +428,11 @@ func (h *Holder) giveUpWith(b *binding, m wire.Dropped, now clock.Time) {
 		h.coder.Send(b.owner.link, &m)
 		h.expect(b, now)
 	}
-	b.failed = m.Cause == wire.ModelFailed || m.Cause == wire.Diverged
-	h.drop(b, now)
+	if b.failed = m.Cause == wire.ModelFailed || m.Cause == wire.Diverged; m.Cause == wire.Full {
+		h.dropButResults(b, now)
+	} else {
+		h.drop(b, now)
+	}
 }
 
 // retire ends a binding as far as its owner and its readers are concerned. Its state stays until drop.

@@ -109,7 +109,7 @@ func (h *Holder) dropAll(o *owner, now clock.Time) {
 		case runs && b.hasCursor:
 			h.endLeftStream(b, now)
 		default:
-			h.drop(b, now)
+			h.dropButResults(b, now)
 		}
 	}
 }

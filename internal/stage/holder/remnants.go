@@ -120,6 +120,18 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 	*list = append(*list, remnant{binding: b, tag: b.tag, since: b.retireUntil - wire.ResultsTime, firmUntil: b.firmUntil, until: b.retireUntil})
 }
 
+// ran is how far a binding had computed when it handed over, and how far its outputs had surely been delivered.
+type ran struct{ length, delivered int }
+
+// dropButResults ends a binding. A copy that ran the steps itself keeps their results, until its heir has sent it a later one.
+func (h *Holder) dropButResults(b *binding, now clock.Time) {
+	if b.owner != nil && b.role == wire.Copying && b.hasCursor && b.ran.length > 0 && b.computed() <= b.ran.length {
+		h.unbind(b, &wire.Unbind{Finished: true, Replaced: true, Delivered: b.ran.delivered}, now)
+	} else {
+		h.drop(b, now)
+	}
+}
+
 // hasResults reports whether a retired binding has any that a resume could use, or is computing its first.
 func (b *binding) hasResults() bool {
 	if b.role != wire.Current || b.isSpentVictim(b.seen.Length) {

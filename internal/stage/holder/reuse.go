@@ -129,9 +129,11 @@ func (h *Holder) answer(o *owner, m *wire.Question, has bool, now clock.Time) wi
 	answer.Pending = !h.unshelve(m.Tag, m.Seen, 0, now)
 	if b := h.furthest(resume); b != nil && !answer.Pending {
 		answer.Role, answer.Length = b.role, b.begun()
-		if b.owner != nil {
-			h.coder.Send(b.owner.link, &wire.Dropped{Binding: b.id, Cause: wire.TakenOver})
-			h.unbind(b, &wire.Unbind{Linger: true, HandedOff: true}, now)
+		h.cutOff(b, now)
+		for _, other := range slices.Clone(h.bindings) { // the best may be from before a move, and its stream may have come back
+			if other.tag == m.Tag && other.acceptedAt != m.AcceptedAt && other.refills == nil {
+				h.cutOff(other, now)
+			}
 		}
 		b.handedOff = b.handedOff || b.role == wire.Copying // its client had only hung up
 		// A drain must not hand it on and leave, since the resume may come here.
@@ -140,6 +142,14 @@ func (h *Holder) answer(o *owner, m *wire.Question, has bool, now clock.Time) wi
 		}
 	}
 	return answer
+}
+
+// cutOff takes a binding from its owner, if it has one, and keeps it for a resume.
+func (h *Holder) cutOff(b *binding, now clock.Time) {
+	if b.owner != nil {
+		h.coder.Send(b.owner.link, &wire.Dropped{Binding: b.id, Cause: wire.TakenOver})
+		h.unbind(b, &wire.Unbind{Linger: true, HandedOff: true}, now)
+	}
 }
 
 // detach parts a binding from its generation. It keeps its state, its log and its inputs.

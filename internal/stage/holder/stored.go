@@ -101,8 +101,8 @@ func (h *Holder) noteReuse(b *binding, m *wire.Reused, now clock.Time) {
 	}
 	m.Binding, m.Length, m.Inherited, m.Found, m.Standby = b.id, b.in.Cursor, b.received(), b.found, b.standby
 	m.Makers, m.Results = b.makers, b.computed()
-	if b.stepping {
-		m.Results = b.received()
+	if i := slices.Index(h.job.bindings, b); b.stepping && i >= 0 {
+		m.Results = h.job.steps[i].Position + h.job.steps[i].Count
 	}
 	switch b.role {
 	case wire.Current:

@@ -1,0 +1,13 @@
+# A holder that had become a standby freed the results of its own steps
+
+**Found by** a model tester, as a lead, and shown by random scripts in the simulator.
+
+**How it showed.** A stage was handed to an heir that had yet to rebuild. Then the client hung up, the gateway died, or the old holder lacked memory. A resume ran 190 to 210 steps again.
+
+**Cause.** After a handover the old binding is a standby. Standbys leave no results, unless the policy drops them. The heir did not have them yet.
+
+**Fix.** Such a standby leaves its results however it ends, until its heir has got further.
+
+**Test.** `TestAStandbyThatRanTheStepsKeepsTheirResults`.
+
+**Cost.** A resume in that moment cannot use it as a standby, and makes a new one.
