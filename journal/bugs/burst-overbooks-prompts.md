@@ -20,4 +20,4 @@
 | A claim on shared memory lasts 0.2 s past the acceptance, in place of new reports | 14 were accepted where 10 fit. The test had missed it, since it took a request's patience from the wrong clock |
 | One line for all kinds of claim at a holder | A request stood behind its own, and none was accepted |
 
-**Not covered.** A request that has used its 0.8 s on something else is judged by its gateway alone.
+**Not covered.** A request that has used its 0.8 s on something else is judged by its gateway alone: `late-burst-overbooks`. Twelve gateways accept 72 such prompts. Refusing them all would also refuse those that fit, and was not tried.

@@ -10,7 +10,7 @@
 
 **Tests.** `TestResultsOutlastAFullMemory`, `TestAFloodOfHangUpsGoesToTheDiskOrIsRefused` and `TestAResumeDoesWithoutResultsThatItsDiskHasLost`. `TestTheResultsOfManyHangUpsMakeWayWithinTenSeconds` passes unchanged, since a packed result of a short stream takes a few hundred bytes.
 
-**Cost.** With no working disk, a flood of hang-ups gets requests refused for up to 37 s, not 5. What such a stage has left with the gateways is lost if those restart. A resume waits for the read, and for 3 s if the disk hangs. It then computes the results again, as after any other fault of that stage. One result at a time can take the stage past `--memory`.
+**Cost.** With no working disk, a flood of hang-ups gets requests refused for up to 37 s, not 5: `hang-ups-fill-diskless-stage`. What such a stage has left with the gateways is lost if those restart. A resume waits for the read, and for 3 s if the disk hangs. It then computes the results again, as after any other fault of that stage. One result at a time can take the stage past `--memory`.
 
 **Wrong guesses.**
 

@@ -37,6 +37,9 @@ func (h *Holder) abandonState(b *binding, now clock.Time) {
 	h.stopSaving(b, now)
 	h.releaseStored(b)
 	b.loadFrom, b.loadTo, b.stateless = 0, 0, true
+	if !b.stepping { // it will compute none of them, and no claim counts them
+		b.inputs.clear()
+	}
 	h.freeState(b)
 }
 

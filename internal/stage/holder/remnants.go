@@ -104,9 +104,6 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 	default:
 		b.log.Forget(b.delivered)
 	}
-	if b.log.Len() == b.received() {
-		b.inputs.queue.Free()
-	}
 	b.setFields("")
 	h.setClaim(b, 0, h.remnantBytes(b))
 	h.countResults(b, b.claimed)

@@ -6,6 +6,7 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -128,4 +129,30 @@ func TestRelayedRequestsClaimTheirRoom(t *testing.T) {
 		s.expect(p.holder.Live() <= 4, "%v has %d prompts of 0.9 s", p, p.holder.Live())
 	}
 	s.expect(total >= 12, "the other cell's stages have only %d prompts", total)
+}
+
+// The requests have waited their 0.8 s for something else, such as an engine's first measurement.
+func TestKnownRequestsThatCanWaitNoMoreOverbook(t *testing.T) {
+	t.Parallel()
+	accepted := func(gateways int) (count int) {
+		s := costly(t, replicas(2), func(s *setup) { s.gateways, s.keepTurns = gateways, 0 })
+		for range 8 {
+			s.request(200, 2)
+		}
+		s.awaitClients()
+		s.runFor(5 * time.Second)
+		for range 144 / gateways {
+			for _, gateway := range s.liveGateways() {
+				request := owner.Request{Prompt: randomPrompt(s.random, 2000), MaxTokens: 10}
+				owner.NameRequest(&request, s.spec, true)
+				gateway.turn(func(now clock.Time) {
+					if _, err := gateway.owner.Generate(&request, new(deafSink), now); err == nil {
+						count++
+					}
+				})
+			}
+		}
+		return count
+	}
+	known.Fails(t, "late-burst-overbooks", atMost("prompts that twelve gateways accepted", accepted(12), 2*accepted(1)))
 }

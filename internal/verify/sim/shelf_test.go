@@ -9,6 +9,7 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // These tests are of one rule: a stage that lacks memory drops no result.
@@ -149,4 +150,10 @@ func TestADrainLeavesItsMemoryToAcceptedWork(t *testing.T) {
 	c := s.insist(850)
 	s.awaitClients()
 	s.expect(c.err == nil && c.refusals == 0 && c.longestWait < 6*time.Second, "it ended with %v, and waited %v", c.err, c.longestWait)
+}
+
+func TestKnownAFloodOfHangUpsWithNoDiskGetsRequestsRefused(t *testing.T) {
+	t.Parallel()
+	_, refused := newScript(t, replicas(1), smallStages(false), largeOutputs).floodWithOutputs()
+	known.Fails(t, "hang-ups-fill-diskless-stage", atMost("requests that an idle stage refused", refused, 0))
 }
