@@ -49,7 +49,7 @@ func (s *Gateway) tendIntroductions(now clock.Time) {
 	s.introductions.dueAt = now + owner.RoundTime
 	used := slices.DeleteFunc(slices.Clone(s.view.listed), func(l *listing) bool { return l.Foreign })
 	slices.SortStableFunc(used, func(a, b *listing) int { return cmp.Compare(a.joined(), b.joined()) })
-	s.introduce(used[max(len(used)-wire.MaxIntroductions, 0):], keepersAmong(used), now)
+	s.introduce(used[max(len(used)-wire.MaxIntroductions, 0):], append(keepersAmong(used, false), keepersAmong(used, true)...), now)
 	s.introduceJurors(used, now)
 }
 
@@ -61,11 +61,12 @@ func (l *listing) joined() uint64 {
 	return l.peer.Address.Epoch.Number
 }
 
-// keepersAmong takes holders in the order of their age.
-func keepersAmong(holders []*listing) (keepers []*listing) {
+// keepersAmong takes holders in the order of their age. Those that are leaving count apart: they will not be there
+// for long, but may be all that another gateway knows.
+func keepersAmong(holders []*listing, leaving bool) (keepers []*listing) {
 	inZone := map[string]int{}
 	for _, l := range holders {
-		if inZone[l.Zone] == keepersPerZone || l.Leaving || l.GivenUp() {
+		if inZone[l.Zone] == keepersPerZone || l.Leaving != leaving || l.GivenUp() {
 			continue
 		}
 		if !slices.ContainsFunc(keepers, func(other *listing) bool { return l.Together(&other.Holder) }) {

@@ -54,3 +54,19 @@ func TestAStageThatProvesALeaseKeepsItsWork(t *testing.T) {
 	s.runFor(time.Second)
 	expectNil(t, atMost("stages that are listed once it has no work", len(gateway.owner.Peers()), 1))
 }
+
+// The only stage that the second gateway knows is the one that is leaving.
+func TestALeavingStageIntroducesItsSuccessor(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, oneStage, replicas(1), twoGateways)
+	s.streaming(20).cancel() // so that the drain waits
+	c, unheard := s.unheardStream(20)
+	before := unheard.route[0]
+	s.after(3*time.Second, raise(&s.gatewayBesides(unheard.gateway).view.stale, 1))
+	move(s.world, s.runnerOf(unheard))
+	s.await("the handover", func() bool { return unheard.route[0] != before })
+	s.runFor(200 * time.Millisecond)
+	c.refusedBy = unheard.gateway
+	c.connect()
+	s.expectNoRepeatFor(c, "after a move")
+}
