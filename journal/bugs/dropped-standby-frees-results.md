@@ -8,6 +8,8 @@
 
 **Fix.** Such a standby leaves its results however it ends, until its heir has got further.
 
-**Test.** `TestAStandbyThatRanTheStepsKeepsTheirResults`.
+**Tests.** `TestAStandbyThatRanTheStepsKeepsTheirResults` and `TestAStandbyThatASearchHasFoundKeepsItsResults`.
 
 **Cost.** A resume in that moment cannot use it as a standby, and makes a new one.
+
+**What is left.** One that is sent to the disk before its heir has caught up has its results only with its state, as any stored standby does. No run has shown that.

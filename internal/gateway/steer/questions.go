@@ -135,6 +135,7 @@ func (s *Gateway) countAnswers(stage int) {
 	for _, h := range s.fleet.Column(stage) {
 		l := listingOf(peerOf(h))
 		if h.GivenUp() {
+			s.noteUnanswered(l)
 			l.excused = q.last
 			continue
 		}
@@ -151,6 +152,19 @@ func (s *Gateway) countAnswers(stage int) {
 		news := one.number > before && one.number <= q.answered
 		if news && one.search != nil && one.search.scout == nil && !s.awaitsAnswers(one.search) {
 			s.noteChange(one.search.generation)
+		}
+	}
+}
+
+// noteUnanswered is for a holder that will not answer. If it was draining, it may have handed its results
+// to a peer that had answered already. Those searches ask once more.
+func (s *Gateway) noteUnanswered(l *listing) {
+	if !l.Leaving {
+		return
+	}
+	for _, q := range s.questions.stages[l.Stage].list {
+		if pending := q.search; pending != nil && pending.scout == nil && !pending.missed && q.number > max(l.answered, l.excused) {
+			pending.again, pending.missed = true, true
 		}
 	}
 }

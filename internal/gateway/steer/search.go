@@ -30,7 +30,9 @@ type search struct {
 	more  []located   // all answers with results that the client lacks
 	asked []*question // by stage, or nil
 	scout *scout      // nil for a resume
-	again bool        // some answer was pending
+	again bool        // some answer was pending, or may be out of date
+	// missed means that some holder has left without answering. See noteUnanswered.
+	missed bool
 }
 
 type located struct {

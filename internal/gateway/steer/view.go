@@ -156,6 +156,7 @@ func (s *Gateway) settleView(now clock.Time) {
 		l.Delisted = s.hasLeft(l, now)
 		if l.Delisted {
 			s.checks.noteLost(l, now)
+			s.noteUnanswered(l)
 			l.Verdict = health.Gone
 			delete(v.byInstance, l.Instance)
 			v.noteVacancy(l)

@@ -120,9 +120,14 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 // ran is how far a binding had computed when it handed over, and how far its outputs had surely been delivered.
 type ran struct{ length, delivered int }
 
-// dropButResults ends a binding. A copy that ran the steps itself keeps their results, until its heir has sent it a later one.
+// outrunsHeir reports whether a binding is a copy that ran the steps itself, and whose heir has sent it no later result.
+func (b *binding) outrunsHeir() bool {
+	return b.role == wire.Copying && b.hasCursor && b.ran.length > 0 && b.computed() <= b.ran.length
+}
+
+// dropButResults ends a binding, and keeps the results that its heir may lack.
 func (h *Holder) dropButResults(b *binding, now clock.Time) {
-	if b.owner != nil && b.role == wire.Copying && b.hasCursor && b.ran.length > 0 && b.computed() <= b.ran.length {
+	if b.owner != nil && b.outrunsHeir() {
 		h.unbind(b, &wire.Unbind{Finished: true, Replaced: true, Delivered: b.ran.delivered}, now)
 	} else {
 		h.drop(b, now)

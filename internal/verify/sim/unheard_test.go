@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -125,4 +126,38 @@ func TestAResumeTurnsToTheSecondBestResults(t *testing.T) {
 func TestKnownAResumePassesOverTheResultsOfADrainingHolder(t *testing.T) {
 	t.Parallel()
 	known.Fails(t, "lost-heir-hides-drained-results", atMost("steps that ran again", stepsAgainAfterTheBestHolderIsLost(t, 1, true), 0))
+}
+
+// The gateway's link to the holder is dead. That drains, and hands the results to a peer which has answered already.
+func TestASearchAsksAgainIfAHolderLeavesWithoutAnswering(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := newSeededScript(t, seed, oneStage, replicas(4), twoGateways)
+		c, unheard := s.unheardStream(20)
+		leaving := s.runnerOf(unheard)
+		s.await("its end", func() bool { return unheard.ended })
+		s.runFor(time.Second)
+		c.via = s.gatewayBesides(unheard.gateway)
+		s.after(3*time.Second, s.killLinks(c.via, leaving))
+		c.connect()
+		s.runFor(10 * time.Millisecond)
+		leaving.drain()
+		s.expectNoRepeat(c, fmt.Sprint("seed ", seed))
+	}
+}
+
+// The search has taken the standby from its owner, and the resume comes only after its state has gone.
+func TestAStandbyThatASearchHasFoundKeepsItsResults(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, smallStages(false), oneStage, replicas(2), standbys, func(s *setup) { s.cost = time.Millisecond })
+	c, unheard := s.unheardStream(200)
+	old, _ := s.handToRebuild(unheard)
+	gateway := unheard.gateway
+	gateway.turn(func(now clock.Time) {
+		scout := gateway.owner.Scout(c.request.Tag, now)
+		gateway.owner.Locate([]*owner.Generation{scout}, s.peerOf(old), 0, gateway.links.Identity().Epoch, now)
+	})
+	s.runFor(6 * time.Second)
+	c.connect()
+	s.expectNoRepeat(c, "after a search")
 }
