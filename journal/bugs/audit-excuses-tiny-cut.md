@@ -48,7 +48,7 @@ Their tests are in `accounts_test.go`. Old records have no such accounts, so the
 - Seed 18435 showed [a bug of bridges](dead-bridge-redoes-step.md).
 - A stage that works for one gateway is given up by another, if no stage can carry their link. That is the known issue `stage-of-other-gateway-redoes-step`, and only such cuts are excused.
 - A resume whose rebuild differs starts afresh at every stage, as it cannot tell which was wrong. The audit excuses that, as an engine's failure.
-- Seed 307 of `juries` is open. After a wipe and an outage of the directory, a gateway's link to two healthy stages ended just before they had their new names.
+- Seed 307 of `juries` showed [a stage that was dropped with its old name](nameless-stage-loses-work.md).
 - Seed 48929 was not traced, and later changes have shifted it. Under lasting packet loss, with a full disk, an heir ran a step whose result its holder had kept.
 
 **Wrong guess.** The full holder's case looked like one of keeping time. It passed because a binding that was declined has no time, so the whole check was skipped.

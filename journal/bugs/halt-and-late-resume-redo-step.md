@@ -14,4 +14,4 @@ On real processes, six late resumes ran 95 steps again before, and none afterwar
 
 **Cost.** A gateway keeps up to 16 MiB for each stage, for 37 s. A stage waits 1 s for a gateway that does not answer. A resume that comes while the stage has no process gets 503, as any request does, where the stay had accepted it.
 
-**What is left.** `halt-loses-large-results`. A result of over 2 MiB fits in no message, and a gateway takes 16 MiB in all. For those the stage stays 5 s, as before. That takes a context of over 170,000 tokens, a hang-up in a prompt with large activations, or hundreds of long streams. Sending them in parts was not built: a gateway would need memory like a stage's. If every gateway is lost before the successor comes, so are the results. The stay used to cover that for 5 s, so [it is back](halt-and-gateway-restart-redo-steps.md), and the stall with it.
+**What is left.** `halt-loses-large-results`. A result of over 2 MiB fits in no message, and a gateway takes 16 MiB in all. For those the stage stays 5 s, as before. That takes a context of over 170,000 tokens, a hang-up in a prompt with large activations, or hundreds of long streams. Sending them in parts was not built: a gateway would need memory like a stage's. Nor was a stay of 37 s for them, which would fail every stream that waits for the successor. If every gateway is lost before the successor comes, so are the results. The stay used to cover that for 5 s, so [it is back](halt-and-gateway-restart-redo-steps.md), and the stall with it.
