@@ -12,4 +12,6 @@
 
 **Cost.** A resume in that moment cannot use it as a standby, and makes a new one.
 
+**A wrong guess.** Making it an ended binding as soon as a search found it cost a resume its standby, and so a rebuild of 6 s after the next loss. It now changes only when its state goes.
+
 **What is left.** One that is sent to the disk before its heir has caught up has its results only with its state, as any stored standby does. No run has shown that.

@@ -395,7 +395,7 @@ func (o *Owner) unroute(g *Generation, ending record.Ending, leaves wire.Unbind,
 			if leaves.Preempted && b.role == wire.Copying {
 				copyLeaves.Keys, copyLeaves.Preempted = leaves.Keys, true
 			}
-			if b.kept && slot.current.Unproven() && (leaves.Linger || leaves.Finished) { // the heir may lack its results
+			if wasCurrent := b.serial == 0; wasCurrent && slot.current.Unproven() && (leaves.Linger || leaves.Finished) { // its heir may lack its results
 				copyLeaves.Finished, copyLeaves.Replaced, copyLeaves.Delivered = leaves.Finished, true, leaves.Delivered
 			}
 			o.unbind(b, copyLeaves, now)

@@ -89,6 +89,9 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 	if b.dropped || b.remnant {
 		return
 	}
+	if b.outrunsHeir() { // until now a resume could have had it as a standby
+		b.role, b.replaced, b.delivered = wire.Current, true, max(b.delivered, b.ran.delivered)
+	}
 	if now >= b.retireUntil || !b.hasResults() {
 		h.drop(b, now)
 		return
@@ -96,6 +99,7 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 	if b.pins > 0 { // a step may be under way, and whoever wants the memory asks again after it
 		return
 	}
+	h.stopUnloading(b, now)
 	h.abandonState(b, now)
 	switch {
 	case h.isLast():
@@ -127,10 +131,13 @@ func (b *binding) outrunsHeir() bool {
 
 // dropButResults ends a binding, and keeps the results that its heir may lack.
 func (h *Holder) dropButResults(b *binding, now clock.Time) {
-	if b.owner != nil && b.outrunsHeir() {
-		h.unbind(b, &wire.Unbind{Finished: true, Replaced: true, Delivered: b.ran.delivered}, now)
-	} else {
+	switch {
+	case !b.outrunsHeir():
 		h.drop(b, now)
+	case b.owner != nil:
+		h.unbind(b, &wire.Unbind{Finished: true, Replaced: true, Delivered: b.ran.delivered}, now)
+	default:
+		h.shed(b, now)
 	}
 }
 

@@ -148,7 +148,7 @@ func (h *Holder) answer(o *owner, m *wire.Question, has bool, now clock.Time) wi
 func (h *Holder) cutOff(b *binding, now clock.Time) {
 	if b.owner != nil {
 		h.coder.Send(b.owner.link, &wire.Dropped{Binding: b.id, Cause: wire.TakenOver})
-		h.unbind(b, &wire.Unbind{Linger: true, HandedOff: true, Replaced: b.outrunsHeir(), Delivered: b.ran.delivered}, now)
+		h.unbind(b, &wire.Unbind{Linger: true, HandedOff: true}, now)
 	}
 }
 
