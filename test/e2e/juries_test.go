@@ -29,6 +29,9 @@ func (o observer) awaitJuries() {
 			if len(reply.GetKvs()) != 1 || countJurors(reply.GetKvs()[0].GetValue()) < len(report.Gateways) {
 				return fmt.Errorf("the jury of %s lacks a gateway: %v", p.Name, reply.GetKvs())
 			}
+			if reply.GetKvs()[0].GetVersion() == 1 { // only a renewal shows that its holder has heard of the write
+				return fmt.Errorf("%s has not renewed under its jury", p.Name)
+			}
 			return nil
 		})
 	}
