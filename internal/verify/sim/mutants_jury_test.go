@@ -116,6 +116,9 @@ var juryMutants = []policyMutant{
 	{"no guest drops work", "TestAStageKeepsItsWorkThoughItIsInvited", []patch{
 		{"jury/guests.go", " && mayStartAnew(now)", ""},
 	}},
+	{"unless it has paused, and the directory stays away", "TestStreamsOutlastAPauseOfAWholeStageWithNoDirectory", []patch{
+		{"jury/guests.go", "if c.wokeInVain(now) {", "if false {"},
+	}},
 	{"a gateway with no lease becomes a guest", "TestAFleetThatHasLapsedServesAgainWithNoDirectory", []patch{
 		{"jury/guests.go", "> c.askEvery()", "> RideOut"},
 	}},
@@ -160,6 +163,12 @@ var juryMutants = []policyMutant{
 	}},
 	{"a gateway with no lease invites", "TestAGatewayThatWakesFindsTheGuestThatItMissed", []patch{
 		{"jury/guests.go", "!leased && !c.Stranded(now)", "!leased"},
+	}},
+	{"also with batch work beyond a cut", "TestBatchWorkKeepsASideWithEveryStageDownOnlyWhileResultsLast", []patch{
+		{"gateway/steer/stake.go", "silence < wire.ResultsTime+", "silence < wire.BatchPatience+"},
+	}},
+	{"but not while results are kept there", "TestBatchWorkKeepsASideWithEveryStageDownOnlyWhileResultsLast", []patch{
+		{"gateway/steer/stake.go", "!s.health.HearsMostMachines(now)", "false"},
 	}},
 	{"a stage that has lost its jury takes any invitation", "TestTheLastGatewayGoesOnWithItsStreamsAndNoDirectory", []patch{
 		{"jury/guests.go", "return c.KeepsInstance(now) && c.Stranded(now)", "return false"},
