@@ -10,6 +10,7 @@ In each case the test was wrong. The product is unchanged.
 | `TestWhatARequestKeepsCountsAgainstItsKeyUntilItEnds` | It sent eleven prompts to a held stage, which could refuse them before they filled the memory | Send one, check its charge, and size the memory by that |
 | `TestAnUnreadReplyIsNotKeptAsJSON` | Buffers that come and go took 400 to 690 KB, where the limit left 640 KB | The reply is four times as large, and the limit is still three quarters of it |
 | The Llama engine's `test_modeltest_passes` | A command had 120 s, which no promise asks for | It has 900 s |
+| `PATIENCE` in the Python tests, which was not seen to run out | A real engine took half of its 60 s to be replaced | It is 180 s |
 
 Two hazards were removed without having been seen to fail. The SDKs' tests chose ports in the range of the directory's tests,
 which run beside them. And two lanes could run `micromamba` on one cache at the same time.

@@ -20,7 +20,7 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 BATON = ROOT / "bin" / "baton"
 EXAMPLE = [sys.executable, str(ROOT / "python" / "example.py")]
-PATIENCE = 60  # seconds for anything that must happen; it is no speed goal
+PATIENCE = 180  # seconds for anything that must happen; it is no speed goal
 TOKENS = 400
 
 Process = dict[str, Any]
