@@ -32,7 +32,7 @@ func (l lapses) note(changes []directory.Change, now clock.Time) {
 	for _, change := range changes {
 		if !change.Gone {
 			delete(l, change.Address)
-		} else if change.Mark != nil && len(l) < maxLapses {
+		} else if (change.Mark != nil || change.Forgotten) && len(l) < maxLapses {
 			l[change.Address] = lapse{change.Record, now}
 		}
 	}
@@ -42,7 +42,7 @@ func (l lapses) expire(now clock.Time) {
 	maps.DeleteFunc(l, func(_ string, old lapse) bool { return now-old.at > lapseMemory })
 }
 
-// Lapsed returns the holders whose leases the Watch has seen run out in the last hour, and that are not back, in no order.
+// Lapsed returns the holders whose leases the Watch has seen run out or be forgotten in the last hour, and that are not back, in no order.
 func (n *Node) Lapsed() (records []directory.Record) {
 	n.Inspect(func(now clock.Time) {
 		n.lapses.expire(now)

@@ -21,3 +21,12 @@ func TestOnlyALeaseThatRanOutIsRememberedUntilItsAddressIsListedAgain(t *testing
 		t.Errorf("after an hour, it remembers %v", l)
 	}
 }
+
+func TestAHolderThatAWipeHasForgottenIsRememberedUntilItIsBack(t *testing.T) {
+	paused, back := directory.Record{Name: "paused", Address: "a:1"}, directory.Record{Name: "back", Address: "b:1"}
+	l := lapses{}
+	l.note([]directory.Change{{Record: paused, Gone: true, Forgotten: true}, {Record: back, Gone: true, Forgotten: true}, {Record: back}}, 0)
+	if len(l) != 1 || l[paused.Address].Name != paused.Name {
+		t.Errorf("it remembers %v", l)
+	}
+}

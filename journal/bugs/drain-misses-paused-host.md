@@ -22,4 +22,4 @@ Gateways remember for an hour whose lease ran out, and tell the command. They kn
 
 **Not built.** The `Draining` flag cannot tell a departure from a lapse, since a cordoned gateway has it too. A note in the directory for each name would outlive the gateways' restarts, but the name's next holder would overwrite it.
 
-**Still open,** as `cordon-forgets-paused-host`. A pause is missed after an hour, or if every gateway that saw it has restarted since: `TestKnownACordonMissesAPausedHostOnceTheOtherGatewaysHaveRestarted`. That test first failed with no restart, since it paused a process that had only just started. A lease with no jury leaves no mark, so such a pause is missed too. Nor does a directory that is wiped meanwhile make one, as a model tester showed.
+**Still open,** as `cordon-forgets-paused-host`. A pause is missed after an hour, or if every gateway that saw it has restarted since: `TestKnownACordonMissesAPausedHostOnceTheOtherGatewaysHaveRestarted`. That test first failed with no restart, since it paused a process that had only just started. A lease with no jury leaves no mark, so such a pause is missed too. A wipe of the directory needed [another fix](cordon-forgets-paused-host.md).
