@@ -89,6 +89,9 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 	if b.dropped || b.remnant {
 		return
 	}
+	if b.outrunsHeir() { // until now a resume could have had it as a standby
+		b.role, b.replaced, b.delivered = wire.Current, true, max(b.delivered, b.ran.delivered)
+	}
 	if now >= b.retireUntil || !b.hasResults() {
 		h.drop(b, now)
 		return
@@ -96,6 +99,7 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 	if b.pins > 0 { // a step may be under way, and whoever wants the memory asks again after it
 		return
 	}
+	h.stopUnloading(b, now)
 	h.abandonState(b, now)
 	switch {
 	case h.isLast():
@@ -103,9 +107,6 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 		b.log.Skip(0)
 	default:
 		b.log.Forget(b.delivered)
-	}
-	if b.log.Len() == b.received() {
-		b.inputs.queue.Free()
 	}
 	b.setFields("")
 	h.setClaim(b, 0, h.remnantBytes(b))
@@ -118,6 +119,26 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 		list = &r.finished
 	}
 	*list = append(*list, remnant{binding: b, tag: b.tag, since: b.retireUntil - wire.ResultsTime, firmUntil: b.firmUntil, until: b.retireUntil})
+}
+
+// ran is how far a binding had computed when it handed over, and how far its outputs had surely been delivered.
+type ran struct{ length, delivered int }
+
+// outrunsHeir reports whether a binding is a copy that ran the steps itself, and whose heir has sent it no later result.
+func (b *binding) outrunsHeir() bool {
+	return b.role == wire.Copying && b.hasCursor && b.ran.length > 0 && b.computed() <= b.ran.length
+}
+
+// dropButResults ends a binding, and keeps the results that its heir may lack.
+func (h *Holder) dropButResults(b *binding, now clock.Time) {
+	switch {
+	case !b.outrunsHeir():
+		h.drop(b, now)
+	case b.owner != nil:
+		h.unbind(b, &wire.Unbind{Finished: true, Replaced: true, Delivered: b.ran.delivered}, now)
+	default:
+		h.shed(b, now)
+	}
 }
 
 // hasResults reports whether a retired binding has any that a resume could use, or is computing its first.
