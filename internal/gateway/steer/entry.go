@@ -141,7 +141,9 @@ func (s *Gateway) disputeFor(l *listing) (d wire.Dispute, exists bool) {
 	return d, false
 }
 
-func (l *listing) suits(d wire.Dispute) bool { return d.Specimen.Exists() == l.conduct.replays }
+func (l *listing) suits(d wire.Dispute) bool {
+	return d.Specimen.Exists() == l.conduct.replays && (d.Only == "" || d.Only == l.Host)
+}
 
 // noteUpheld spares the sitters that have the winning answer from taking the exam again.
 func (s *Gateway) noteUpheld(e *exam) {
@@ -194,12 +196,14 @@ func (s *Gateway) admitOrExamine(l *listing, now clock.Time) {
 }
 
 // admitIfAllHaveTold waits for the findings of peers, which may have an exam that the newcomer has yet to take.
-// An older one that is out of reach gets as long as any absent voter, unless an admitted peer can speak for it.
+// If none has told any, an older one that is out of reach gets as long as an absent voter. That takes a directory,
+// without which the dead stay listed.
 func (s *Gateway) admitIfAllHaveTold(l *listing, now clock.Time) {
 	column := s.column(l.Stage)
-	unvouched := !slices.ContainsFunc(column, (*listing).admitted)
+	unvouched := s.checks.courts[l.Stage].findings.Machines == 0 && !slices.ContainsFunc(column, (*listing).admitted)
+	listedLive := !wire.Ungranted(s.links.Identity().Epoch) && !s.links.DirectoryIsLate(now)
 	awaited := func(peer *listing) bool {
-		mayRemember := unvouched && peer.joined() < l.joined() && now-peer.listedAt < examTime
+		mayRemember := unvouched && listedLive && peer.joined() < l.joined() && now-peer.listedAt < examTime
 		return peer.untold() && (mayRemember || !peer.outOfReach(now))
 	}
 	if !slices.ContainsFunc(column, awaited) {

@@ -64,3 +64,101 @@ func TestKnownALoserOutlastsAllThatRememberItsVote(t *testing.T) {
 	known.Fails(t, "loser-outlasts-its-witnesses", atMost("wrong answers", d.wrongAnswers(), 0))
 	d.expectRulingsStand()
 }
+
+func TestAWrongProcessDoesNotSucceedAStageThatHasCrashed(t *testing.T) {
+	for kind, change := range map[string]func(*setup){"first answer": oneCheckedStage, "specimen": replaying} {
+		for _, machines := range []int{1, 3} {
+			for _, silent := range []bool{false, true} {
+				t.Run(fmt.Sprint(kind, machines, silent), func(t *testing.T) {
+					d := &dispute{script: newChecked(t, machines, change)}
+					d.request(20, 10)
+					d.runFor(5 * time.Second)
+					for _, p := range d.processes[:machines] {
+						d.crash(p, betweenTurns, silent, false)
+					}
+					d.runFor(2 * time.Minute)
+					d.wrong = []*process{d.joinChecked(0, true)}
+					d.expectNoWrongAnswers()
+					d.sound = []*process{d.joinChecked(1, false)}
+					d.expectRulingsStand()
+					d.expectService()
+				})
+			}
+		}
+	}
+}
+
+// The fault spares the first input.
+func TestAStagesOnlyMachineIsComparedWithItsEarlierAnswers(t *testing.T) {
+	d := &dispute{script: newChecked(t, 1, oneCheckedStage)}
+	d.wrong = []*process{d.processes[0]}
+	d.runFor(time.Minute)
+	d.expectService()
+	d.spoilSteadily()
+	d.runFor(5 * time.Second)
+	d.expectRulingsStand()
+	d.kill(d.wrong...)
+	d.runFor(5 * time.Second)
+	d.startAgain(d.wrong)
+	d.expectNoWrongAnswers()
+	d.sound = []*process{d.joinChecked(1, false)}
+	d.expectRulingsStand()
+	d.expectService()
+}
+
+// Nothing tells it from the new weights of TestADrainOfEveryProcessMakesWayForOtherWeights.
+func TestKnownAWrongProcessSucceedsAStageThatWasDrained(t *testing.T) {
+	d := &dispute{script: newChecked(t, 1, oneCheckedStage)}
+	d.runFor(5 * time.Second)
+	d.drain(d.processes[0])
+	d.runFor(10 * time.Second)
+	d.joinChecked(0, true)
+	known.Fails(t, "wrong-engine-takes-sound-name", atMost("wrong answers", d.wrongAnswers(), 0))
+}
+
+// With no directory, a dead stage stays in a gateway's saved view.
+func TestADeadPeerKeepsNoGuestOutWhileTheDirectoryIsDown(t *testing.T) {
+	s := withJuries(t, 1, 1, replicas(2), func(s *setup) { s.stages, s.checked, s.ownHosts = 1, true, true })
+	s.directory.outage()
+	s.runFor(3 * time.Second)
+	all := slices.Clone(s.processes)
+	for _, p := range all {
+		p.die(true)
+	}
+	for _, p := range all[1:] {
+		s.restart(p)
+	}
+	s.runFor(10 * time.Second)
+	(&dispute{script: s}).expectOneServes()
+}
+
+func TestAPeerThatIsOutOfReachDelaysNoSuccessorOfOneThatWasHeard(t *testing.T) {
+	d := &dispute{script: newChecked(t, 2, oneCheckedStage)}
+	d.runFor(time.Second)
+	d.kill(d.gateway())
+	d.block(d.processes[0], d.startGateway(1))
+	d.runFor(5 * time.Second)
+	d.kill(d.processes[1])
+	d.runFor(5 * time.Second)
+	d.joinChecked(1, false)
+	d.expectOneServes()
+}
+
+// Here it is the earlier answers that were wrong.
+func TestAMachineThatChangedItsAnswerKeepsNoOtherOut(t *testing.T) {
+	d := &dispute{script: newChecked(t, 0, oneCheckedStage)}
+	d.spoilSteadily()
+	first := d.joinChecked(0, false)
+	d.runFor(30 * time.Second)
+	d.flaws[0].spares = func(uint32) bool { return true }
+	d.awaitConviction(first)
+	d.drain(first)
+	d.runFor(10 * time.Second)
+	d.sound = []*process{d.joinChecked(1, false)}
+	d.runFor(5 * time.Second)
+	d.expectRulingsStand()
+	d.expectService()
+	d.sound = append(d.sound, d.joinChecked(0, false))
+	d.runFor(5 * time.Second)
+	d.expectRulingsStand()
+}
