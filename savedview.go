@@ -139,6 +139,8 @@ func (g *Gateway) startAsGuest(starting context.Context, view savedView, lease t
 		p.Node.Recall(others)
 		if listed := p.Node.Listed(); len(listed) > 0 {
 			g.visit(name, listed[0].Epoch.Incarnation, lease)
+		} else if len(view.Vacated) > 0 { // all stages had ended, and may restart where they were
+			g.visit(name, view.Vacated[0].Epoch.Incarnation, lease)
 		}
 		if p.Node.Stats().OnJuryFor > 0 { // as a guest, or with a name and a jury
 			p.SetVisiting()

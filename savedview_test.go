@@ -2,6 +2,7 @@ package baton_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -183,4 +184,22 @@ func TestAFailedSaveOfTheViewIsTriedAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	awaitSavedView(t, folder)
+}
+
+// The stages ended first, so the view has only the places where they were.
+func TestAGatewayWhoseViewListsNobodyElseRestartsInAnOutage(t *testing.T) {
+	t.Parallel()
+	m, err := fake.New(fake.Config{Stages: 1, Work: 5, StateBytes: 64, ActivationBytes: 64})
+	must(t, err)
+	folder := t.TempDir()
+	view := `{"location": "here", "records": [], "vacated": [{"Name": "fake/r0/s0", "Epoch": {"Incarnation": 1, "Number": 1}}]}`
+	must(t, os.WriteFile(filepath.Join(folder, fmt.Sprintf("view-%.8x.json", sha256.Sum256([]byte("here")))), []byte(view), 0o600))
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	gateway, err := baton.StartGateway(ctx, baton.GatewayConfig{
+		Node:  baton.Node{Directory: fadingDirectory{memory.New(directory.DefaultLease), "view"}, Logger: slog.New(slog.DiscardHandler)},
+		Model: m, Folder: folder,
+	})
+	must(t, err)
+	gateway.Close()
 }

@@ -33,6 +33,8 @@ type Invitation struct {
 	// GuestsOnly means that the gateway has the directory, or no lease. It may use another gateway's guest, and makes
 	// one only of a stage that has lost its jury, and so loses nothing, or that has waited in vain after a pause.
 	GuestsOnly bool
+	// Stranded means that it has no lease. It then also makes a guest of a stage that has no name, as after a restart.
+	Stranded bool
 }
 
 type guests struct {
@@ -94,6 +96,9 @@ func (c *Court) RenewGuest(now clock.Time) time.Duration {
 // [Court.KeepsInstance]. One that would lose work by that waits, since the directory may yet renew its lease.
 func (c *Court) MayVisit(i Invitation, mayStartAnew func(clock.Time) bool, now clock.Time) bool {
 	if c.wokeInVain(now) {
+		return true
+	}
+	if i.Stranded && c.links.Identity().Name == "" {
 		return true
 	}
 	if i.GuestsOnly {
@@ -184,7 +189,9 @@ func (c *Court) Invitations(vacancies, urgent func(clock.Time) []link.Peer, now 
 	first := max(0, slices.IndexFunc(lost, func(p link.Peer) bool { return p.Address > c.guests.lastInvited }))
 	for i := range min(len(lost), maxInvitations) {
 		next := lost[(first+i)%len(lost)]
-		all = append(all, Invitation{From: self, Lost: next, Incarnation: self.Epoch.Incarnation, Lease: c.tenure.length, GuestsOnly: guestsOnly})
+		all = append(all, Invitation{
+			From: self, Lost: next, Incarnation: self.Epoch.Incarnation, Lease: c.tenure.length, GuestsOnly: guestsOnly, Stranded: !leased,
+		})
 		c.guests.lastInvited = next.Address
 	}
 	return all

@@ -221,7 +221,7 @@ func TestResumesKeepNoStageFromBecomingAGuest(t *testing.T) {
 		if paused {
 			s.freezeFor(s.processes[1], betweenTurns, 2100*time.Millisecond)
 		}
-		s.runFor(5 * time.Second)
+		s.runFor(3500 * time.Millisecond) // before a paused one has waited a lease, and starts anew in any case
 		s.expect(!slices.ContainsFunc(s.processes[:3], func(p *process) bool { return !p.isLeased() }), "measured: a stage still has no lease")
 		s.awaitClients()
 		s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "measured: a stream has failed")

@@ -84,6 +84,22 @@ func TestAGatewayThatWakesFindsTheGuestThatItMissed(t *testing.T) {
 	s.expectAllToFinishWithin(5 * time.Second)
 }
 
+// No other gateway invites the stage, and this one has no lease until every stage has.
+func TestTheOnlyGatewayWakesToAStageThatHasRestarted(t *testing.T) {
+	t.Parallel()
+	for _, silent := range []bool{false, true} {
+		s := withJuries(t, 1, 1, replicas(1))
+		s.directory.outage()
+		s.runFor(3 * time.Second)
+		c := s.streaming(10)
+		stage := s.at(c, 0)
+		s.freezeFor(c.stream.gateway, betweenTurns, 3*time.Second)
+		stage.die(silent)
+		s.restart(stage)
+		s.expectAllToFinishWithin(6 * time.Second)
+	}
+}
+
 // The stages wake with no lease, and have no peer to which they could lose their work.
 func TestStreamsOutlastAPauseOfAWholeStageWithNoDirectory(t *testing.T) {
 	t.Parallel()
