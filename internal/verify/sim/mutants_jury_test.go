@@ -63,7 +63,7 @@ var juryMutants = []policyMutant{
 		{"jury/juror.go", "e.asked = true", "_ = e"},
 	}},
 	{"following a holder to its guest's name", "TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep", []patch{
-		{"jury/court.go", "c.welcomeRenamed(now)", ""},
+		{"jury/court.go", "c.welcomeRenamed(now)", ""}, {"gateway/steer/view.go", "return !works || ", "return true || !works || "},
 	}},
 	{"a guest outlasts its old record", "TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep", []patch{
 		{"jury/guests.go", ", gaveUp: was.Identity", ""},
@@ -99,7 +99,7 @@ var juryMutants = []policyMutant{
 		{"jury/juror.go", "return since + mark.Lease", "return since"},
 	}},
 	{"keeping holders that prove their leases", "TestNoClientNoticesThatTheDirectoryIsAway", []patch{
-		{"jury/docket.go", "s.Proven(now)", "false"},
+		{"jury/docket.go", "s.Proven(now)", "false"}, {"gateway/steer/view.go", "return !works || ", "return true || !works || "},
 	}},
 	{"no voucher for a holder with a successor", "TestASecondHolderEndsTheFirstOnceJurorsSeeIt", []patch{
 		{"jury/juror.go", " || c.docket.hasSuccessor(holder)", ""},
