@@ -29,6 +29,8 @@ READ = (
 TOKENIZER_SOURCES = ("vocab.json", "merges.txt", "tokenizer.model", "tekken.json")
 # Whoever has loaded both the tokenizer and the model has asked for these.
 ALWAYS_ASKED = tuple(name for name in READ if "*" not in name)
+# Nearly every model has these.
+USUAL = ("tokenizer_config.json", "tokenizer.json", "generation_config.json")
 
 
 def open_model(source: str | Path, revision: str | None) -> Folder:
@@ -91,13 +93,19 @@ def can_list(name: str, commit: str) -> bool:
             hub.model_info(name, revision=commit, timeout=TIMEOUT)
         except (httpx.HTTPError, OfflineModeIsEnabled) as error:
             # The cache also notes the files that a commit lacks. Any other may only be unfetched.
-            for file in ALWAYS_ASKED:
+            for file in ALWAYS_ASKED if notes_absences(name, commit) else USUAL:
                 if hub.try_to_load_from_cache(name, file, revision=commit) is None:
                     print(f"The cache lacks {file} of {name}", file=sys.stderr)
                     raise
             print(f"Using only the cached files of {name}, since the Hub failed: {error}", file=sys.stderr)
             return False
     return True
+
+
+def notes_absences(name: str, commit: str) -> bool:
+    """A cache that was filled through a mirror, or by a download of all files, has no such notes."""
+    config = hub.try_to_load_from_cache(name, "config.json", revision=commit)
+    return isinstance(config, str) and (Path(config).parents[2] / ".no_exist" / commit).is_dir()
 
 
 @contextmanager

@@ -25,6 +25,7 @@ class Hub:
     commits: dict[str, Path]
     main: str = OLD
     reachable: bool = True
+    is_mirror: bool = False  # its refusals name no commit, so a cache cannot note them
     downloaded: list[str] = field(default_factory=list)
 
     def answer(self, request: httpx.Request) -> httpx.Response:
@@ -45,9 +46,8 @@ class Hub:
                 commit, name = self.main if revision == "main" else revision, "/".join(parts)
                 file = self.commits[commit] / name
                 if not file.is_file():
-                    return httpx.Response(
-                        404, headers={"X-Repo-Commit": commit, "X-Error-Code": "EntryNotFound"}
-                    )
+                    named = {} if self.is_mirror else {"X-Repo-Commit": commit}
+                    return httpx.Response(404, headers=named | {"X-Error-Code": "EntryNotFound"})
                 self.downloaded.append(name)
                 headers = {"X-Repo-Commit": commit, "ETag": tag(file)}
                 return httpx.Response(200, headers=headers, content=file.read_bytes())
@@ -112,10 +112,12 @@ def test_only_the_first_start_needs_the_network(hub: Hub) -> None:
     assert start_stage() == first
 
 
+@pytest.mark.parametrize("is_mirror", [False, True])
 @pytest.mark.parametrize("offline", [True, False])
 def test_a_cache_that_lacks_unread_files_serves_the_same_version(
-    hub: Hub, monkeypatch: pytest.MonkeyPatch, offline: bool
+    hub: Hub, monkeypatch: pytest.MonkeyPatch, offline: bool, is_mirror: bool
 ) -> None:
+    hub.is_mirror = is_mirror
     fill_cache(hub)
     (hub.commits[NEW] / "train_results.json").write_text("{}")
     with monkeypatch.context() as patch:
