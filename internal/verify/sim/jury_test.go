@@ -129,6 +129,12 @@ func TestNoClientNoticesThatTheDirectoryIsAway(t *testing.T) {
 				s := withJuries(t, uint64(gateways), gateways)
 				s.plainStreams(4, 450)
 				s.after(10*time.Second, fault(s))
+				s.after(9*time.Second, func() { // the idle ones too
+					for _, gateway := range s.liveGateways() {
+						listed := len(gateway.owner.Peers())
+						s.expect(listed == s.stages*s.replicas, "measured: %v lists only %d stages", gateway, listed)
+					}
+				})
 				s.expectUnnoticed(15 * time.Second)
 				s.expect(s.now >= s.directory.closedUntil, "the directory is still closed")
 			}
