@@ -10,6 +10,8 @@
 
 **Test.** `TestAResumeDoesNotPayAgainForTheTokensOfAReplay`, which failed without the fix. The tester's script bills 100.
 
-**Cost.** Such a cursor has version 3 and four more bytes, so a gateway of 95bd87c2 refuses it. All other cursors are unchanged.
+**Cost.** Eight more bytes in such a cursor. A gateway of 95bd87c2 resumes it, and bills those tokens again.
+
+**What went wrong.** At first such a cursor had a version of its own, and a model tester showed that it could not resume in an upgrade. The count now passes there for two more makers: `TestReplayedTokensLeaveACursorAsTheLastReleaseReadsIt`.
 
 **Not chosen.** Giving the replay's cursors its new id would change the seed and the tag of its state. Mending it in `baton usage` would leave wrong the sums that users make themselves.

@@ -32,8 +32,8 @@ import (
 //	8 bytes       the generation
 //	4 bytes each  its holders, by stage, and then their standbys
 //	4 bytes each  any other holders that its tokens may rest on
+//	8 bytes       how many of the tokens replays were billed for, only if any were
 //	4 bytes       their build, only if the model has no Settings
-//	4 bytes       how many of the tokens replays were billed for, only in version 3
 //	8 bytes       the check
 //	12 bytes      the signature, which ends with the 4 bytes of the pass
 //
@@ -45,7 +45,6 @@ import (
 // None of them guards a generation's state: holders give that only to a request with the same tag.
 const (
 	cursorVersion  = 2
-	replayVersion  = 3  // only if there are such tokens
 	headBytes      = 38 // up to the holders
 	stampBytes     = 21 // up to the end of the time
 	checkBytes     = 8
@@ -150,13 +149,9 @@ func (c *Place) Encode(dst []byte, r Receipt) []byte {
 	for _, holder := range r.Where.Holders {
 		raw = binary.LittleEndian.AppendUint32(raw, holder)
 	}
-	raw = appendMakers(raw, r.Where, c.stages)
+	raw = appendReplayed(appendMakers(raw, r.Where, c.stages), r.Replayed, c.stages)
 	if r.Where.Build != 0 {
 		raw = binary.LittleEndian.AppendUint32(raw, r.Where.Build)
-	}
-	if r.Replayed > 0 {
-		raw[0] = replayVersion
-		raw = binary.LittleEndian.AppendUint32(raw, uint32(r.Replayed))
 	}
 	c.scratch = c.seal(raw)
 	return base64.RawURLEncoding.AppendEncode(dst, c.scratch)
@@ -219,30 +214,19 @@ func (c *Place) decode(text string) (Receipt, error) {
 		c.issued = issuedAt(raw)
 	}
 	cached, tier := unpackCached(number(25))
-	brought := Receipt{Where: whereaboutsIn(raw, c.stages), Issued: issuedAt(raw), Cached: cached, Tier: tier}
-	if raw[0] == replayVersion {
-		brought.Replayed = int(min(number(whereaboutsEnd(raw)), uint32(c.Tokens)))
-	}
-	return brought, nil
-}
-
-func whereaboutsEnd(raw []byte) int {
-	end := len(raw) - checkBytes - signatureBytes
-	if len(raw) > 0 && raw[0] == replayVersion {
-		end -= 4
-	}
-	return end
+	where, replayed := whereaboutsIn(raw, c.stages)
+	return Receipt{Where: where, Issued: issuedAt(raw), Cached: cached, Tier: tier, Replayed: int(min(replayed, uint32(c.Tokens)))}, nil
 }
 
 func isWellFormed(raw []byte) bool {
-	rest := whereaboutsEnd(raw) - headBytes
+	rest := len(raw) - headBytes - checkBytes - signatureBytes
 	fits := rest >= 0 && rest <= 4*maxCursorWords
-	return fits && rest%4 == 0 && (raw[0] == cursorVersion || raw[0] == replayVersion)
+	return fits && rest%4 == 0 && raw[0] == cursorVersion
 }
 
-func whereaboutsIn(raw []byte, stages int) owner.Whereabouts {
-	where := owner.Whereabouts{Generation: binary.LittleEndian.Uint64(raw[30:])}
-	size := whereaboutsEnd(raw)
+func whereaboutsIn(raw []byte, stages int) (where owner.Whereabouts, replayed uint32) {
+	where = owner.Whereabouts{Generation: binary.LittleEndian.Uint64(raw[30:])}
+	size := len(raw) - checkBytes - signatureBytes
 	if (size-headBytes)%8 != 0 {
 		size -= 4
 		where.Build = binary.LittleEndian.Uint32(raw[size:])
@@ -250,8 +234,9 @@ func whereaboutsIn(raw []byte, stages int) owner.Whereabouts {
 	for at := headBytes; at < size; at += 4 {
 		where.Holders = append(where.Holders, binary.LittleEndian.Uint32(raw[at:]))
 	}
+	where.Holders, replayed = cutReplayed(where.Holders, stages)
 	where.Holders, where.Makers = cutMakers(where.Holders, stages)
-	return where
+	return where, replayed
 }
 
 // hasOlderPass recognizes the cursors whose pass did not name the cluster. It grants nothing.

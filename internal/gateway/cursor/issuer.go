@@ -137,8 +137,9 @@ func (is *Issuer) OriginOf(text, client string) (Origin, bool) {
 	if err != nil || !isWellFormed(raw) {
 		return Origin{}, false
 	}
+	where, _ := whereaboutsIn(raw, is.Stages)
 	return Origin{
-		Holders: whereaboutsIn(raw, is.Stages).Holders, OtherModel: [4]byte(raw[13:]) != is.modelInCursors(),
+		Holders: where.Holders, OtherModel: [4]byte(raw[13:]) != is.modelInCursors(),
 		OlderPass: hasOlderPass(hmac.New(sha256.New, is.Secret), raw, client),
 	}, true
 }

@@ -38,3 +38,20 @@ func TestMakersLeaveACursorAsTheLastReleaseReadsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestReplayedTokensLeaveACursorAsTheLastReleaseReadsIt(t *testing.T) {
+	g := gatewayWithSecret("ours")
+	g.Stages = 2
+	for _, where := range []owner.Whereabouts{{}, {Holders: []uint32{1, 2, 0, 4}, Build: 9}, {Makers: wire.Makers{5, 6, 7}, Build: 9}} {
+		request := Request{Prompt: []model.Token{1}, MaxTokens: 9, Resumable: true}
+		place, _, _ := g.Start(&request)
+		request.Seen = []model.Token{7, 7, 7}
+		place.Advance(request.Seen)
+		request.Cursor = string(place.Encode(nil, Receipt{Where: where, Replayed: 2}))
+		raw, _ := base64.RawURLEncoding.DecodeString(request.Cursor)
+		_, got, err := g.Start(&request)
+		if err != nil || raw[0] != 2 || got.Replayed != 2 || got.Where.Build != where.Build || !slices.Equal(got.Where.Makers, where.Makers) {
+			t.Errorf("%+v has version %d, and comes back as %+v, with %v", where, raw[0], got, err)
+		}
+	}
+}
