@@ -1,6 +1,11 @@
 package owner
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"fernhollow.example/baton/internal/verify/known"
+)
 
 func TestPositionsThatTheLastStageFoundStoredAreNotComputedUntilAllHaveThem(t *testing.T) {
 	const prompt, stored = 1000, 960
@@ -20,4 +25,19 @@ func TestPositionsThatTheLastStageFoundStoredAreNotComputedUntilAllHaveThem(t *t
 			t.Errorf("if %s, got %+v", name, g.Computed())
 		}
 	}
+}
+
+// A stage whose answer is late looks like one that has found nothing. A reply's cached tokens have the same minimum.
+func TestKnownAMiddleStagesLateAnswerMakesAStoredPrefixComputed(t *testing.T) {
+	has := slot{reused: 960, found: 960}
+	g := Generation{id: 1, prompt: 1000, slots: []slot{has, {}, has}}
+	g.history.Commit(g.prompt)
+	g.in.Cursor = 990
+	g.computed = g.Computed()
+	g.slots[1] = has
+	var verdict error
+	if got := g.Computed(); got != (Part{960, 30}) {
+		verdict = fmt.Errorf("30 positions were computed after 960, and the bill has %+v", got)
+	}
+	known.Fails(t, "late-word-bills-cached-prefix", verdict)
 }
