@@ -113,7 +113,7 @@ func enoughHiddenResets(judged int) error {
 func gatewayLosses(s *scene) {
 	s.open(2)
 	gateway := func() *node { return pick(s, s.role(testbed.Gateway)) }
-	// The documents give 0.5 s. One more is for noticing.
+	// The documents give 0.5 s, and 5 s if it still hears some stages. One more is for noticing.
 	cutFrom := func(others []*node) func() {
 		return func() {
 			s.cut(gatewayCutOff, briefly+3*time.Second, testbed.BothWays, one(gateway()), others).RefuseAfter = briefly + time.Second
@@ -139,6 +139,14 @@ func gatewayLosses(s *scene) {
 		cutFrom(s.role(testbed.Stage)),
 		func() { // detection.md: a witness that reaches a stage "carries the gateway's link to it", so this excuses nothing
 			s.cut(planned, 8*time.Second, testbed.BothWays, one(gateway()), s.holders(s.random.IntN(stages)))
+		},
+		func() { // It reaches only the first stage, which cannot bridge to the third. Routes need no such link, so the other gateway serves.
+			const refuseAfter = 5*time.Second + time.Second
+			g, length := gateway(), refuseAfter+2*time.Second
+			s.together(func() { s.cut(planned, length, testbed.BothWays, s.holders(0), s.holders(2)) }, func() {
+				later := s.where(func(n *node) bool { return n.Role == testbed.Stage && n.stage > 0 })
+				s.cut(gatewayCutOff, length, testbed.BothWays, one(g), later).RefuseAfter = refuseAfter
+			})
 		})
 
 	// Neither gateway can tell the stages that its clients have gone.
