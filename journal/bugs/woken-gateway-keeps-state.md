@@ -6,6 +6,6 @@
 
 **Likely cause,** from the logs and the code, and not confirmed. A renewal that is handled after the pause has no time remaining, and `takeRenewal` in `endpoint/node` takes that for a lease that lasts until now. The proof has run out when it arrives, so no message is accepted on it. But a holder counts its 5 s from the end of the latest proof.
 
-**Tried.** Six short runs paused the directory just before the freeze, to have a renewal under way: three of this code and three of release 95bd87c2. Each freed the state within 7.1 s, as did five runs without that pause. So there is no test.
+**Tried.** Six short runs paused the directory just before the freeze, to have a renewal under way: three of this code and three of release 95bd87c2. Each freed the state within 7.1 s, as did four short runs without that pause. So there is no test.
 
 Ignoring such a renewal was not built. A starved gateway's renewals can all be that late, and it would then lose its state sooner.
