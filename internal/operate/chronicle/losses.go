@@ -40,14 +40,6 @@ func (r *Recorder) Watch(holders []baton.HolderView, at time.Time) {
 	}
 }
 
-// SeesServing reports whether a stage served when the gateway last looked.
-func (r *Recorder) SeesServing(stage Tenant) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	last, found := r.ailments[stage.Name]
-	return found && last == ailment{term: stage.Epoch.Number}
-}
-
 // SetDivided says whether the fleet has several cells. A stage's loss is then left to the gateways of its own.
 func (r *Recorder) SetDivided(divided bool) {
 	r.mu.Lock()

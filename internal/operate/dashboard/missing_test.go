@@ -48,9 +48,36 @@ func TestAWipeLosesOnlyTheStagesThatDoNotServe(t *testing.T) {
 	d.apply([]directory.Change{{Record: sound, Gone: true, Forgotten: true}, {Record: dead, Gone: true, Forgotten: true}})
 	sound.Epoch.Incarnation++
 	d.chronicle.Apply([]directory.Change{{Record: sound}}, time.Now().Add(time.Second))
+	d.judgeForgotten(d.chronicle.Missing(), nil)
 	d.recorder.Publish("gateway/0", time.Now())
 	s := d.gather(t.Context())
 	if !slices.Equal(s.Missing, []string{dead.Name}) || len(s.Incidents) != 1 || !slices.Equal(s.Incidents[0].Names, s.Missing) {
+		t.Errorf("%q are missing, and the incidents are %+v", s.Missing, s.Incidents)
+	}
+}
+
+func TestAStageThatFreezesAsTheDirectoryIsWipedIsLost(t *testing.T) {
+	d := pageAtHost(t, memory.New(time.Minute), 0)
+	stage := directory.Record{Name: "fake/r0/s0", Epoch: directory.Epoch{Number: 1}, Meta: roster.Info{Role: roster.Stage}.Encode()}
+	d.apply([]directory.Change{{Record: stage}})
+	d.recorder.Watch([]baton.HolderView{{Name: stage.Name, Epoch: 1, State: "serving"}}, time.Now())
+	d.apply([]directory.Change{{Record: stage, Gone: true, Forgotten: true}})
+	d.judgeForgotten(d.chronicle.Missing(), nil)
+	d.recorder.Publish("gateway/0", time.Now())
+	if s := d.gather(t.Context()); len(s.Missing) != 1 || len(s.Incidents) != 1 {
+		t.Errorf("%q are missing, and the incidents are %+v", s.Missing, s.Incidents)
+	}
+}
+
+func TestAStageThatIsBackBeforeAWipeShowsIsNotLost(t *testing.T) {
+	d := pageAtHost(t, memory.New(time.Minute), 0)
+	stage := directory.Record{Name: "fake/r0/s0", Instance: 1, Meta: roster.Info{Role: roster.Stage}.Encode()}
+	for range 2 {
+		stage.Epoch.Incarnation++
+		d.apply([]directory.Change{{Record: stage}})
+	}
+	d.recorder.Publish("gateway/0", time.Now())
+	if s := d.gather(t.Context()); len(s.Missing)+len(s.Incidents) > 0 {
 		t.Errorf("%q are missing, and the incidents are %+v", s.Missing, s.Incidents)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/internal/operate/chronicle"
@@ -40,17 +41,25 @@ func (d *Dashboard) apply(changes []directory.Change) {
 	inUse := sync.OnceValue(d.config.Gateway.View)
 	forgotten := map[string]bool{} // the directory's wipe says nothing of a process
 	for _, change := range changes {
-		forgotten[change.Name] = forgotten[change.Name] || change.Forgotten
+		listed := d.view.listings[change.Name]
+		isBack := listed != nil && listed.Instance == change.Instance && listed.Epoch.Incarnation != change.Epoch.Incarnation
+		forgotten[change.Name] = forgotten[change.Name] || change.Forgotten || isBack && !change.Gone
 	}
+	var doubtful []chronicle.Tenant
 	for _, tenant := range d.chronicle.Apply(changes, now) {
 		switch listed := d.view.listings[tenant.Name]; {
-		case listed != nil && servesOn(listed.Record, inUse()), forgotten[tenant.Name] && d.recorder.SeesServing(tenant):
+		case listed != nil && servesOn(listed.Record, inUse()):
 			d.chronicle.Excuse([]string{tenant.Name})
+		case forgotten[tenant.Name] && tenant.Role == roster.Stage:
+			doubtful = append(doubtful, tenant)
 		case listed != nil && tenant.Role == roster.Gateway:
 			go d.recordGatewayLoss(tenant, listed.Entry, cmp.Or(listed.silentSince, now))
 		default:
 			d.recorder.Loss(tenant, 0, now)
 		}
+	}
+	if len(doubtful) > 0 {
+		time.AfterFunc(forgottenPatience, func() { d.judgeForgotten(doubtful, d.config.Gateway.Holders()) })
 	}
 	for _, change := range changes {
 		switch listed := d.view.listings[change.Name]; {
@@ -60,6 +69,27 @@ func (d *Dashboard) apply(changes []directory.Change) {
 			listed.Record = change.Record
 		default:
 			d.view.listings[change.Name] = &listing{Entry: directory.Entry{Record: change.Record}}
+		}
+	}
+}
+
+// forgottenPatience outlasts the time that a gateway takes to notice an idle stage's silence.
+const forgottenPatience = 10 * time.Second
+
+// judgeForgotten is for stages that the directory has forgotten. Most are back by now.
+func (d *Dashboard) judgeForgotten(stages []chronicle.Tenant, holders []baton.HolderView) {
+	d.view.mu.Lock()
+	defer d.view.mu.Unlock()
+	for _, missing := range d.chronicle.Missing() {
+		serves := func(h baton.HolderView) bool {
+			return roster.PublicName(h.Name) == missing.Name && (h.State == "serving" || h.State == "slow")
+		}
+		switch {
+		case !slices.Contains(stages, missing):
+		case slices.ContainsFunc(holders, serves):
+			d.chronicle.Excuse([]string{missing.Name})
+		default:
+			d.recorder.Loss(missing, 0, time.Now())
 		}
 	}
 }
