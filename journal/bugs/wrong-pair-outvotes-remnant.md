@@ -14,6 +14,8 @@ Two tests had demanded a ruling after the minute, in the mirror image of this bu
 
 **Cost.** One such wrong machine stops a stage that has shrunk from five machines to three, or from three to two, until an operator acts. That widens `undecided-vote-stops-stage`.
 
+**Wrong guesses.** A model tester found two. Both ends of a move counted as machines, so a moved pair passed for a shrunken three. And nobody repeated an open dispute's input, so the stage stayed stopped after the fault had passed. The tests are `TestAMoveAddsNoMachineToAVote` and `TestATieEndsWhenAFaultDoes`. A rollout that adds a replica before it drains one still counts both.
+
 **Options,** rejected by reasoning.
 
 | Option | Result |

@@ -69,6 +69,16 @@ func (s *Gateway) followAdjournments(stage int, now clock.Time) {
 	}
 }
 
+// askFirmAgain has a sitter repeat an adjourned exam in place of its next check. A fault that has passed then shows.
+func (s *Gateway) askFirmAgain(l *listing, seed uint64, now clock.Time) {
+	for _, e := range s.checks.exams {
+		if t := e.sitterOf(l); e.seed == seed && t != nil && t.firm {
+			t.awaited = true
+			s.Advise(&l.peer, e.check(true), now)
+		}
+	}
+}
+
 // askAgain is for sitters that were away, or too busy to answer.
 func (s *Gateway) askAgain(e *exam, now clock.Time) {
 	if !e.late(now) {

@@ -32,7 +32,8 @@ func (s *Gateway) recount(stage int, now clock.Time) {
 	}
 	loses := func(l *listing) bool { return l.conduct.losesTo(found.First) }
 	found.Contested = found.Contested || slices.ContainsFunc(present, func(l *listing) bool { return loses(l) && !s.refused(l) })
-	found.Machines = max(found.Machines, countMachines(s.admitted(stage)))
+	moving := func(l *listing) bool { return l.Leaving || l.Name == roster.Incoming(roster.PublicName(l.Name)) }
+	found.Machines = max(found.Machines, countMachines(slices.DeleteFunc(s.admitted(stage), moving)))
 	c.findings = found
 	s.tellFindings(stage, now)
 	// The losers go first, so that a gateway which hears of a winner has heard of them.

@@ -77,7 +77,8 @@ func (s *Gateway) examine(subject *listing, now clock.Time) {
 	e := &exam{stage: subject.Stage, seed: s.config.Random.Uint64(), began: now, sitters: []*sitter{{listing: subject, askedAt: now, awaited: true}}}
 	switch d, retakes := s.disputeFor(subject); {
 	case retakes && d.Open():
-		return // it is called to the adjourned exam
+		s.askFirmAgain(subject, d.Seed, now)
+		return // any other is called to the adjourned exam
 	case retakes:
 		e.seed, e.specimen, e.earlier = d.Seed, d.Specimen, d.Right
 	case subject.conduct.replays:

@@ -91,3 +91,26 @@ func TestAnotherMachineSettlesATieInPlaceOfALostOne(t *testing.T) {
 	s.expectOut(bad.name)
 	s.expectService()
 }
+
+// The newer of two machines has taken the place of a third, and then goes wrong.
+func TestAMoveAddsNoMachineToAVote(t *testing.T) {
+	s := newChecked(t, 2, oneCheckedStage)
+	s.runFor(time.Second)
+	old, moved := s.processes[0], s.startStage(0, 0, "", true)
+	moved.info.Host = "elsewhere"
+	s.await("the move", func() bool { return old.dead })
+	s.runFor(70 * time.Second)
+	s.spoilSlyly(0)
+	s.runFor(5 * time.Second)
+	s.expectOut(moved.name)
+}
+
+func TestATieEndsWhenAFaultDoes(t *testing.T) {
+	d := newLongDeserted(t, 3, 2, (*dispute).drain, oneCheckedStage)
+	d.spoilSlyly(0)
+	d.runFor(70 * time.Second)
+	d.flaws[0].spares = func(uint32) bool { return true }
+	d.runFor(10 * time.Second)
+	d.expectOut(d.sound[0].name)
+	d.expectService()
+}
