@@ -288,3 +288,48 @@ func TestKnownACellLosesItsGatewaysWithNoDirectory(t *testing.T) {
 	redone := s.finish().RedoneSteps
 	s.expect(redone == 0, "measured: %d steps ran twice", redone)
 }
+
+// Only a gateway that has had a lease under its present instance, or that is starting, invites itself.
+func TestKnownTheDirectoryGoesJustAsAGatewayStartsAnew(t *testing.T) {
+	t.Parallel()
+	refusal := func(failsAgain bool) error {
+		s := withJuries(t, 1, 3)
+		gateway, heal := s.gateway(), s.directory.outage()
+		s.runFor(3 * time.Second)
+		wake := s.freeze(gateway, betweenTurns, false)
+		s.runFor(3 * time.Second)
+		heal()
+		s.directory.wipe()
+		wake()
+		s.await("its new instance", func() bool { return s.restarts > 0 })
+		if failsAgain {
+			s.directory.outage()
+		}
+		s.runFor(10 * time.Second)
+		return gateway.owner.Admits(gateway.clock())
+	}
+	expectNil(t, refusal(false))
+	known.Fails(t, "nameless-gateway-never-visits", refusal(true))
+}
+
+// The stages get real names, and so turn its invitations down.
+func TestKnownStagesRestartWhileOneGatewayLacksTheDirectory(t *testing.T) {
+	t.Parallel()
+	refusal := func(lacks bool) error {
+		s := withJuries(t, 1, 3, replicas(2))
+		gateway := s.gateway()
+		if lacks {
+			loseDirectory(s.world, gateway)
+		}
+		s.runFor(3 * time.Second)
+		for _, stage := range s.stagesWhere(func(p *process) bool { return p.info.Stage == 1 }) {
+			stage.drain()
+			s.await("its exit", func() bool { return stage.dead })
+			s.await("its successor", s.restart(stage).hasItsName)
+			s.runFor(3 * time.Second)
+		}
+		return gateway.owner.Admits(gateway.clock())
+	}
+	expectNil(t, refusal(false))
+	known.Fails(t, "gateway-misses-restarted-stages", refusal(true))
+}
