@@ -83,7 +83,7 @@ type Census struct {
 	Vanished []directory.Record
 	// Absent are the others there that are listed and silent, or have lapsed, and may yet serve again.
 	Absent []directory.Record
-	// Usable is true for a stage that any gateway can use, and Untried is the sum of theirs.
+	// Usable is true for a stage that any gateway outside the place can use, and Untried is the sum of theirs.
 	Usable  map[string]bool
 	Untried int
 
@@ -259,7 +259,7 @@ func (c *Census) add(r reply, serves bool) {
 	}
 	c.Untried += r.Untried
 	for stage, usable := range r.Usable {
-		c.Usable[stage] = c.Usable[stage] || usable
+		c.Usable[stage] = c.Usable[stage] || usable && !isThere
 	}
 	if r.Controls.Serial > c.Newest.Serial {
 		c.Newest = r.Controls

@@ -131,3 +131,13 @@ func TestAnOnlyGatewayThatWasPausedBeforeTheCommandCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayAtThePlaceVouchesForNoStage(t *testing.T) {
+	for host, want := range map[string]bool{"a": false, "b": true} {
+		census := Census{question: Question{Place: Place{Host: "a"}}, Usable: map[string]bool{}}
+		gateway := directory.Record{Meta: roster.Info{Role: roster.Gateway, Host: host}.Encode()}
+		if census.add(reply{Answer: Answer{Usable: map[string]bool{"peer": true}}, from: gateway}, true); census.Usable["peer"] != want {
+			t.Errorf("on the word of host %s, usable are %v", host, census.Usable)
+		}
+	}
+}
