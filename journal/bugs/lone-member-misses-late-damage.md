@@ -10,7 +10,7 @@
 
 **Test.** `TestAStagesOnlyMachineIsComparedWithItsEarlierAnswers`.
 
-**Cost.** No further probe. The process gets half as many fresh inputs.
+**Cost.** No further probe. The process gets half as many fresh inputs. If the earlier answer was the wrong one, sound successors on that machine stay out. That is `brief-fault-bars-own-machine`, which a model tester found. Letting them in would clear a lasting fault by a restart.
 
 **Wrong guess.** The earlier answer first bound every machine. A model tester showed that it can be the wrong one, and then kept sound machines out. The test is `TestAMachineThatChangedItsAnswerKeepsNoOtherOut`.
 

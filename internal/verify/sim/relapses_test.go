@@ -162,3 +162,23 @@ func TestAMachineThatChangedItsAnswerKeepsNoOtherOut(t *testing.T) {
 	d.runFor(5 * time.Second)
 	d.expectRulingsStand()
 }
+
+// Nothing tells it from the wrong restart of TestAStagesOnlyMachineIsComparedWithItsEarlierAnswers.
+func TestKnownAMachineThatHasRecoveredIsHeldToItsWrongAnswer(t *testing.T) {
+	d := &dispute{script: newChecked(t, 0, oneCheckedStage)}
+	d.spoilSteadily()
+	d.sound = []*process{d.joinChecked(0, false)}
+	d.runFor(30 * time.Second)
+	d.flaws[0].spares = func(uint32) bool { return true }
+	d.awaitConviction(d.sound[0])
+	d.drain(d.sound...)
+	d.runFor(10 * time.Second)
+	d.startAgain(d.sound)
+	known.Fails(t, "brief-fault-bars-own-machine", atMost("sound machines that are out", len(d.out()), 0))
+	d.drain(d.sound...)
+	d.runFor(10 * time.Second)
+	d.crash(d.gateway(), betweenTurns, false, false)()
+	d.runFor(10 * time.Second)
+	d.startAgain(d.sound)
+	d.expectService()
+}
