@@ -140,7 +140,7 @@ var healthMutants = []policyMutant{
 	{"a verdict answers earlier questions", "TestMachinesThatAreLostInTurnHoldNoResumeUp", []patch{
 		{"gateway/steer/questions.go", "l.excused = q.last", ""},
 	}},
-	{"no witness for a stage that answers with no lease", "TestTheOnlyOtherMachineLosesItsWorkIfItWakesWithNoLease", []patch{
+	{"no witness for a stage that answers with no lease", "TestALongLeaseKeepsNoWorkOnAMachineThatWakesWithNone", []patch{
 		{"gateway/health/witnesses.go", "s.Unleased(now)-s.Silence(now)", "0*s.Silence(now)"},
 	}},
 	{"no input as the lease runs out", "TestAZoneThatIsCutOffWithItsGatewayEndsItsStepsInTime", []patch{

@@ -47,9 +47,9 @@ func TestMachinesThatAreLostInTurnHoldNoResumeUp(t *testing.T) {
 func slowSteps(s *setup) { s.stepDelay = 30 * time.Millisecond }
 
 // nearAndFar returns the second one's stages too. The gateways are on them in turn.
-func nearAndFar(t *testing.T, gateways int) (*script, []*process) {
+func nearAndFar(t *testing.T, gateways int, more ...func(*setup)) (*script, []*process) {
 	t.Helper()
-	s := withJuries(t, 1, gateways, replicas(2), ownMachines, slowSteps, func(s *setup) { s.gatewaysBeside = true })
+	s := withJuries(t, 1, gateways, append(more, replicas(2), ownMachines, slowSteps, func(s *setup) { s.gatewaysBeside = true })...)
 	return s, s.stagesWhere(func(p *process) bool { return p.info.Replica == 1 })
 }
 
@@ -96,6 +96,19 @@ func TestTheOnlyOtherMachineLosesItsWorkIfItWakesWithNoLease(t *testing.T) {
 	s.after(2200*time.Millisecond, forAll(far, func(p *process) func() { return s.freeze(p, betweenTurns, false) }))
 	s.awaitRightAnswer(c)
 	s.expect(c.err == nil && c.longestWait < 5*time.Second, "measured: it waited %v, and ended with %v", c.longestWait, c.err)
+}
+
+// The stage gives its work up by itself only a whole lease after it has woken.
+func TestALongLeaseKeepsNoWorkOnAMachineThatWakesWithNone(t *testing.T) {
+	t.Parallel()
+	const lease = 8 * time.Second
+	s, far := nearAndFar(t, 1, func(s *setup) { s.lease = lease })
+	s.directory.outage()
+	s.runFor(3 * time.Second)
+	c := s.streamingOn(far, s.gateway())
+	s.after(lease, forAll(far, func(p *process) func() { return s.freeze(p, betweenTurns, false) }))
+	s.awaitRightAnswer(c)
+	s.expect(c.err == nil && c.longestWait < lease+5*time.Second, "measured: it waited %v, and ended with %v", c.longestWait, c.err)
 }
 
 // To the gateway this is a cut of its own machine, in which going on would run steps again.
