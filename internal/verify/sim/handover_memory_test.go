@@ -9,9 +9,17 @@ import (
 // The old binding becomes a copy. If it stayed in line for memory, it would be dropped to make way for itself.
 func TestAHandoverOfAStreamThatWaitsForMemoryLeaksNone(t *testing.T) {
 	t.Parallel()
+	handOverWhileWaiting(t, true)
+	handOverWhileWaiting(t, false) // its copy keeps no results, and so goes at once
+}
+
+func handOverWhileWaiting(t *testing.T, resumable bool) {
+	t.Helper()
 	s := newScript(t, replicas(1), standbys, func(s *setup) { s.stages, s.stateBytes = 1, 256 })
 	s.request(30, 100)
-	c := s.request(10, 100)
+	c := s.newClient(0, 10, 100)
+	c.request.Resumable = resumable
+	s.await("a route", func() bool { return c.stream != nil && c.stream.route != nil })
 	full := s.at(c, 0)
 	s.join(1)
 	s.awaitTokens(c, 54) // its first chunk is full
