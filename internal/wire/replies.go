@@ -231,7 +231,8 @@ func (m *Answer) fields(c *codec.Codec) {
 }
 
 // Advanced says how far a binding has got in a long prompt or rebuild. It comes every AdvancedEvery, and
-// for each SecuredEvery of work whose outputs no reader waits for.
+// for each SecuredEvery of work whose outputs no reader waits for. One of no Length says that
+// a middle stage has found nothing of a prompt, while its reader has.
 type Advanced struct {
 	Ref
 	Length int

@@ -1,11 +1,17 @@
-# A late word from a middle stage bills a cached prefix (open)
+# A late word from a middle stage billed a cached prefix
 
 **Found by** a model tester, who was checking [a related fix](cached-prefix-billed-as-computed.md). The bug is older than that.
 
-**How it shows.** A prefix of 19,968 tokens is cached at every stage, and the request pays for all 20,003. With no fault, a fuzzer of hang-ups and retries on a busy machine hit it in 2 of 252 requests with one replica, and up to 20 of 725 with two.
+**How it showed.** A prefix of 19,968 tokens was cached at every stage, and the request paid for all 20,003. With no fault, a fuzzer of hang-ups and retries on a busy machine hit it in 2 of 252 requests with one replica, and up to 20 of 725 with two.
 
-**Cause.** The cached tokens are the least that any stage has found. A stage that finds nothing says nothing, so one whose answer comes after the last stage's first output counts as 0.
+**Cause.** The cached tokens were the least that any stage had found. A stage that found nothing said nothing, so one whose answer came after the last stage's first output counted as 0.
 
-**Test.** `TestKnownAMiddleStagesLateAnswerMakesAStoredPrefixComputed`.
+**Fix.** A stage lowers the cached prefix only once the gateway has seen where it began. The first stage shows that when it asks for the history, and the last one's answer comes before its outputs. A middle stage that found nothing now says so, if its reader begins ahead of it.
 
-**Not tried.** Every stage could answer, and the minimum leave out those that have yet to. Leaving out silent stages with no such answer would call a prefix cached that a restarted stage has computed.
+**Tests.** `TestAStagesLateAnswerLeavesAPrefixCached` and `TestAMiddleStagesLateAnswerDoesNotMakeAStoredPrefixComputed` fail without the fix. `TestAPrefixThatOneStageComputesIsNotCached` fails without the new message.
+
+**Cost.** One message for such a stage. If that is late, or the stage has computed the prefix before its reader asks, the prefix is billed as cached.
+
+**Tried.** Only the reports of progress that were already sent. A stage may send none for 5 s, so a restarted one computed 2,944 positions that were billed as cached.
+
+**Not chosen.** An answer from every stage costs a message for each stage of each request, and can be as late.

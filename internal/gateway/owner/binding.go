@@ -27,6 +27,7 @@ type slot struct {
 	results   int // likewise
 	found     int // likewise
 	continues bool
+	computes  bool // it has sent a wire.Advanced, or asked for the history from its start
 	stateless bool // see wire.Reused
 	adopted   bool // that standby has been asked for
 }

@@ -1,7 +1,5 @@
 package owner
 
-import "slices"
-
 // Part is some positions of a prompt, which follow those that were found stored.
 type Part struct{ Found, Count int }
 
@@ -18,12 +16,23 @@ func (g *Generation) Computed() Part {
 	if !g.Routed() {
 		return g.computed
 	}
-	found := slices.MinFunc(g.slots, func(a, b slot) int { return a.found - b.found }).found
-	passed := min(g.in.Cursor, g.prompt)
+	found, passed := g.leastFound(), min(g.in.Cursor, g.prompt)
 	for stage := range g.slots {
 		if s := &g.slots[stage]; g.Trails(stage) {
 			passed = min(passed, max(s.reused, s.ahead, s.advanced))
 		}
 	}
 	return g.computed.OrLonger(Part{found, passed - found})
+}
+
+// leastFound is the cached prefix that no stage is known to lack. A stage that finds nothing sends no wire.Reused,
+// but silence may also be a late one. Only the last stage's is sure to come before its outputs.
+func (g *Generation) leastFound() int {
+	least := g.slots[len(g.slots)-1].found
+	for stage := range g.slots {
+		if s := &g.slots[stage]; s.reused > 0 || s.computes {
+			least = min(least, s.found)
+		}
+	}
+	return least
 }

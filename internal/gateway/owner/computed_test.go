@@ -1,11 +1,6 @@
 package owner
 
-import (
-	"fmt"
-	"testing"
-
-	"fernhollow.example/baton/internal/verify/known"
-)
+import "testing"
 
 func TestPositionsThatTheLastStageFoundStoredAreNotComputedUntilAllHaveThem(t *testing.T) {
 	const prompt, stored = 1000, 960
@@ -27,17 +22,14 @@ func TestPositionsThatTheLastStageFoundStoredAreNotComputedUntilAllHaveThem(t *t
 	}
 }
 
-// A stage whose answer is late looks like one that has found nothing. A reply's cached tokens have the same minimum.
-func TestKnownAMiddleStagesLateAnswerMakesAStoredPrefixComputed(t *testing.T) {
+func TestAMiddleStagesLateAnswerDoesNotMakeAStoredPrefixComputed(t *testing.T) {
 	has := slot{reused: 960, found: 960}
 	g := Generation{id: 1, prompt: 1000, slots: []slot{has, {}, has}}
 	g.history.Commit(g.prompt)
 	g.in.Cursor = 990
 	g.computed = g.Computed()
 	g.slots[1] = has
-	var verdict error
 	if got := g.Computed(); got != (Part{960, 30}) {
-		verdict = fmt.Errorf("30 positions were computed after 960, and the bill has %+v", got)
+		t.Errorf("30 positions were computed after 960, and the bill has %+v", got)
 	}
-	known.Fails(t, "late-word-bills-cached-prefix", verdict)
 }

@@ -143,8 +143,7 @@ func (o *Owner) leaveMemory(g *Generation, now clock.Time) {
 // tellReused is for a launch's first token, or its preemption before that. State that a preemption has left is no saving.
 func (g *Generation) tellReused() {
 	if g.reused && g.Fresh() && g.left.passed == 0 {
-		g.sink.Reused(slices.MinFunc(g.slots, func(a, b slot) int { return a.reused - b.reused }).reused,
-			slices.MinFunc(g.slots, func(a, b slot) int { return a.found - b.found }).found)
+		g.sink.Reused(slices.MinFunc(g.slots, func(a, b slot) int { return a.reused - b.reused }).reused, g.leastFound())
 	}
 }
 

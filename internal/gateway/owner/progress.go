@@ -31,6 +31,7 @@ func (o *Owner) takeAdvanced(b *Binding, m *wire.Advanced, now clock.Time) {
 	hidden = hidden && (slices.ContainsFunc(g.slots[b.stage:], func(s slot) bool { return s.reused >= m.Length }) ||
 		slices.ContainsFunc(g.slots[b.stage+1:], func(s slot) bool { return s.ahead >= m.Length }))
 	slot := &g.slots[b.stage]
+	slot.computes = slot.computes || b.copied.reused == 0
 	mark := &slot.advanced
 	if b.resume > 0 && m.Length <= slot.reused {
 		mark = &slot.recomputed

@@ -163,6 +163,9 @@ func (o *Owner) subscribe(b *Binding, m *wire.Subscribe, now clock.Time) {
 		o.startAfresh(g, wire.Unbind{}, now)
 		return
 	}
+	if slot := &b.generation.slots[b.stage]; slot.current == b && m.From == 0 {
+		slot.computes = true
+	}
 	b.feed = flow.NewFeed(b.peer.link, m)
 	o.pump(b)
 }

@@ -101,6 +101,9 @@ func (h *Holder) addFeed(b *binding, f *feed, now clock.Time) {
 	h.wantRefill(b)
 	b.countCopied()
 	h.pump(b)
+	if !f.copying && f.Next() > b.log.Len() {
+		h.tellFoundNothing(b, now)
+	}
 }
 
 func (b *binding) removeFeeds(matches func(*feed) bool) {

@@ -114,6 +114,16 @@ func (h *Holder) noteReuse(b *binding, m *wire.Reused, now clock.Time) {
 	}
 }
 
+// tellFoundNothing is for a binding whose reader begins ahead of it. The owner would take the reader's
+// prefix for cached, since only of the first and last stages can it see where they began.
+func (h *Holder) tellFoundNothing(b *binding, now clock.Time) {
+	fromNothing := b.role == wire.Current && b.resume == 0 && b.found == 0 && b.inherited == 0
+	middle := h.config.Stage > 0 && !h.isLast()
+	if fromNothing && middle && b.owner != nil && b.known == b.prompt && b.service.told == 0 {
+		h.coder.Send(b.owner.link, &wire.Advanced{Ref: wire.Ref{Binding: b.id}, At: now})
+	}
+}
+
 // storeCopy adds the positions of a copy to a binding's chunks.
 func (h *Holder) storeCopy(b *binding, from int, payload []byte, now clock.Time) {
 	if b.loadFrom == b.loadTo { // what it has so far may have been computed here
