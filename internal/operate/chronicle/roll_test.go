@@ -66,14 +66,17 @@ func TestAStageThatRanBesideAnotherDoesNotStandInForIt(t *testing.T) {
 	g.expectMissing(t, lost.Name)
 }
 
-// With no saved past, a successor in the first listing looks like a stage that ran beside the old one.
+// With no saved past, a successor looks like a stage that ran beside the old one, whether it is in the first listing or follows it.
 func TestKnownAStageThatIsBackBeforeAGatewayWithNoPastStaysMissing(t *testing.T) {
-	old := stageOnHost("m/r0/s0", 1)
-	g := restarted(t, nil, old, stageOnHost("m/r1/s0", 2))
-	g.seesSoon(gone(old.Name))
-	var verdict error
-	if lost := g.Missing(); len(lost) > 0 {
-		verdict = fmt.Errorf("%s is missing", lost[0].Name)
+	old, successor := stageOnHost("m/r0/s0", 1), stageOnHost("m/r1/s0", 2)
+	before, after := restarted(t, nil, old, successor), restarted(t, nil, old)
+	before.seesSoon(gone(old.Name))
+	after.seesSoon(successor, gone(old.Name))
+	for _, g := range []gateway{before, after} {
+		var verdict error
+		if lost := g.Missing(); len(lost) > 0 {
+			verdict = fmt.Errorf("%s is missing", lost[0].Name)
+		}
+		known.Fails(t, "page-misses-stages-that-are-back", verdict)
 	}
-	known.Fails(t, "page-misses-stages-that-are-back", verdict)
 }

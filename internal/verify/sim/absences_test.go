@@ -329,6 +329,24 @@ func TestAVoterThatRestartsUnderAnotherNameIsBack(t *testing.T) {
 	}
 }
 
+func TestAFoundingVoterThatRestartsUnderAnotherNameIsBack(t *testing.T) {
+	for restarts := 1; restarts <= 3; restarts++ {
+		s := newChecked(t, 3, oneCheckedStage, func(s *setup) { s.hosts = 10 })
+		s.runFor(time.Second)
+		voter := s.processes[0]
+		for i := range restarts {
+			s.crash(voter, betweenTurns, false, false)
+			s.runFor(time.Second)
+			voter = s.joinChecked((i+1)*s.hosts, false)
+		}
+		s.runFor(5 * time.Second)
+		s.spoilSlyly(1)
+		s.runFor(5 * time.Second)
+		s.expectOut(s.processes[1].name)
+		s.expectService()
+	}
+}
+
 func TestADeadVotersMinuteEndsWhileTheDirectoryIsDown(t *testing.T) {
 	s := newChecked(t, 1, oneCheckedStage)
 	for replica := 1; replica < 4; replica++ {

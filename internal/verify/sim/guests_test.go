@@ -108,6 +108,7 @@ func TestAStageKeepsItsWorkThoughItIsInvited(t *testing.T) {
 		}
 		s.awaitClients()
 		s.expect(c.err == nil && s.restarts == 0 && s.count(record.Rebuilt, s.processes[1]) == 0, "measured: it has dropped its work")
+		s.expect(s.stepsAgain() == 0, "measured: %d steps ran again", s.stepsAgain())
 	}
 }
 
@@ -225,6 +226,7 @@ func TestResumesKeepNoStageFromBecomingAGuest(t *testing.T) {
 		s.expect(!slices.ContainsFunc(s.processes[:3], func(p *process) bool { return !p.isLeased() }), "measured: a stage still has no lease")
 		s.awaitClients()
 		s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "measured: a stream has failed")
+		s.expect(s.stepsAgain() == 0, "measured: %d steps ran again", s.stepsAgain())
 	}
 }
 
@@ -268,6 +270,44 @@ func TestALoneGatewayWithWorkWaitsForTheDirectory(t *testing.T) {
 	}
 	s.awaitClients()
 	s.expect(c.err == nil && s.restarts == 0, "measured: %d processes started anew, and the stream ended with %v", s.restarts, c.err)
+	s.expect(s.stepsAgain() == 0, "measured: %d steps ran again", s.stepsAgain())
+}
+
+// The directory returns after the lease for which a paused stage waits.
+func TestAStreamOutlastsAPauseAndALateDirectory(t *testing.T) {
+	t.Parallel()
+	for name, play := range map[string]func(*script, *client){
+		"its only replica pauses": func(s *script, c *client) {
+			s.after(10*time.Second, s.directory.outage())
+			s.after(2500*time.Millisecond, s.freeze(s.at(c, 1), betweenTurns, false))
+			for _, gateway := range s.liveGateways() {
+				if gateway != c.stream.gateway {
+					s.after(10*time.Second, s.block(s.at(c, 1), gateway))
+				}
+			}
+		},
+		"everything pauses": func(s *script, _ *client) {
+			s.after(15*time.Second, s.directory.outage())
+			for _, p := range s.processes {
+				s.after(3*time.Second, s.freeze(p, betweenTurns, false))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var s *script
+			if name == "everything pauses" {
+				s = withJuries(t, 1, 1)
+			} else {
+				s = withJuries(t, 1, 3, replicas(1))
+			}
+			c := s.streaming(10)
+			play(s, c)
+			s.awaitRightAnswer(c)
+			s.verdict()
+			expectNil(t, atMost("steps that ran again", s.stepsAgain(), 0))
+			expectNil(t, atMost("its longest wait", c.longestWait, 7*time.Second))
+		})
+	}
 }
 
 func TestAGatewayThatIsCutOffDoesNotBecomeAGuest(t *testing.T) {

@@ -323,17 +323,24 @@ func TestAHaltWithNoPeerWaitsOnlyWhileAResumeMayCome(t *testing.T) {
 func TestResumesThatGetNoTokenDoNotProlongAHalt(t *testing.T) {
 	t.Parallel()
 	for _, stages := range []int{1, 3} {
-		s := newScript(t, replicas(1), func(s *setup) { s.stages = stages })
-		c := s.streaming(20)
-		leaving := s.at(c, 0)
-		leaving.drainWithin(time.Millisecond)
-		s.runFor(3 * time.Second)
-		c.hangUp(0)
-		s.runFor(time.Second)
-		c.connect()
-		s.expect(s.runUntil(2*time.Second, func() bool { return leaving.dead }), "of %d stages, the first has not left", stages)
-		s.join(1)
-		s.finish()
+		fresh := newScript(t, replicas(1), func(s *setup) { s.stages = stages })
+		used, earlier := longContext(t, stages) // whose results are too large to leave with a gateway
+		used.await("its end", func() bool { return earlier.done })
+		used.runFor(6 * time.Second)
+		used.forStages(func(p *process) { p.engine.slowness = 1000 }) // a step takes the usual millisecond
+		for _, s := range []*script{fresh, used} {
+			c := s.streaming(20)
+			leaving := s.at(c, 0)
+			leaving.drainWithin(time.Millisecond)
+			s.runFor(3 * time.Second)
+			c.hangUp(0)
+			s.runFor(time.Second)
+			c.connect()
+			s.expect(s.runUntil(2*time.Second, func() bool { return leaving.dead }), "of %d stages, the first has not left", stages)
+			s.join(1)
+			s.finish()
+			expectNil(t, atMost("steps that ran again", s.stepsAgain(), 0))
+		}
 	}
 }
 

@@ -99,7 +99,7 @@ var juryMutants = []policyMutant{
 		{"jury/juror.go", "return since + mark.Lease", "return since"},
 	}},
 	{"keeping holders that prove their leases", "TestNoClientNoticesThatTheDirectoryIsAway", []patch{
-		{"jury/docket.go", "s.Proven(now)", "false"}, {"gateway/steer/view.go", "return !works || ", "return true || !works || "},
+		{"jury/docket.go", "s.Proven(now)", "false"},
 	}},
 	{"no voucher for a holder with a successor", "TestASecondHolderEndsTheFirstOnceJurorsSeeIt", []patch{
 		{"jury/juror.go", " || c.docket.hasSuccessor(holder)", ""},

@@ -235,6 +235,67 @@ func TestKnownASlowVoterStopsADisputedStage(t *testing.T) {
 	known.Fails(t, "undecided-vote-stops-stage", verdict)
 }
 
+// refusal returns an error unless a new request gets the right answer.
+func (s *script) refusal() error {
+	c := s.newClient(0, 10, 5)
+	s.runFor(5 * time.Second)
+	s.expect(!c.done || c.err != nil || slices.Equal(c.request.Seen, c.want), "a request got %v, want %v", c.request.Seen, c.want)
+	if !c.done || c.err != nil {
+		return fmt.Errorf("a request was refused %d times, and has no answer", c.refusals)
+	}
+	return nil
+}
+
+// Nothing tells it from TestAWrongMinorityDoesNotOutvoteWhatIsLeftOfAFleet.
+func TestKnownOneWrongMachineStopsFiveThatHaveShrunkToThree(t *testing.T) {
+	s := newChecked(t, 5, oneCheckedStage)
+	s.runFor(time.Second)
+	for _, p := range s.processes[3:5] {
+		s.crash(p, betweenTurns, false, false)
+	}
+	s.spoilSlyly(0)
+	s.runFor(5 * time.Second)
+	s.expectNoWrongAnswers()
+	s.runFor(2 * time.Minute)
+	known.Fails(t, "undecided-vote-stops-stage", s.refusal())
+}
+
+func TestKnownATieWaitsForEverForALostMachine(t *testing.T) {
+	s := newChecked(t, 0)
+	s.joinChecked(1, false)
+	s.joinChecked(0, false)
+	s.crash(s.joinChecked(2, false), betweenTurns, false, false)
+	s.spoilSlyly(0)
+	s.runFor(2 * time.Minute)
+	known.Fails(t, "undecided-vote-stops-stage", s.refusal())
+}
+
+// Nothing tells it from TestAWrongProcessDoesNotSucceedAStageThatHasCrashed.
+func TestKnownASoundSuccessorOfAWrongMachineThatCrashedStaysOut(t *testing.T) {
+	for _, heard := range []bool{true, false} {
+		s := newChecked(t, 1, replaying)
+		flawed := s.processes[0]
+		s.spoil(flawed, 1)
+		s.request(20, 10)
+		s.runFor(time.Second)
+		heal := s.block(flawed, s.gateway())
+		s.runFor(3 * time.Second)
+		s.crash(flawed, betweenTurns, false, false)
+		if heard {
+			heal()
+		} else {
+			s.runFor(time.Minute)
+		}
+		s.runFor(4 * time.Second)
+		s.startStage(9, 0, "", false)
+		s.runFor(time.Second)
+		known.Fails(t, "tie-loser-stays-out", s.refusal())
+		s.startStage(10, 0, "", false)
+		s.runFor(5 * time.Second)
+		expectNil(t, s.refusal())
+	}
+}
+
 // Nothing tells it from the wrong newcomer of TestANewcomerDoesNotOutliveASilentPeer.
 func TestKnownASoundNewcomerStaysOutAfterItsWrongPeerHasGone(t *testing.T) {
 	s := newChecked(t, 1, replaying)

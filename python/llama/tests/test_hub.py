@@ -143,6 +143,19 @@ def test_a_partial_cache_is_no_version_while_the_hub_is_down(
         start_stage(NEW)
 
 
+@pytest.mark.parametrize("offline", [False, True])
+def test_a_partial_cache_with_no_notes_is_no_version(
+    hub: Hub, monkeypatch: pytest.MonkeyPatch, offline: bool
+) -> None:
+    hub.is_mirror = True
+    (hub.commits[NEW] / "generation_config.json").write_text("{}")
+    fill_cache(hub, but="generation_config.json")
+    hub.reachable = False
+    monkeypatch.setattr(constants, "HF_HUB_OFFLINE", offline)
+    with pytest.raises(ValueError, match="the Hub cannot be reached"):
+        start_stage(NEW)
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="llama-cache-lacks-further-template")
 def test_a_cache_that_lacks_a_further_template_is_no_version(hub: Hub) -> None:
     further = hub.commits[NEW] / "additional_chat_templates"
