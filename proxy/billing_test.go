@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 func TestARequestWhoseAcceptanceIsLostIsBilledOnce(t *testing.T) {
@@ -31,6 +33,50 @@ func TestARequestWhoseAcceptanceIsLostIsBilledOnce(t *testing.T) {
 	if len(d.billed) != 1 {
 		t.Errorf("it is billed under %d ids", len(d.billed))
 	}
+}
+
+// billsAfterRefusal has a gateway complete a request whose reply is lost, and the next refuse it. Its client then retries.
+func billsAfterRefusal(t *testing.T, headers ...string) error {
+	t.Helper()
+	const body = `{"model":"fake","prompt":"Hi","max_tokens":5}`
+	d := newDirect(t, 0)
+	wire := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.Addr().String()})
+	var posts atomic.Int32
+	losesThenRefuses := func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			switch posts.Add(1) {
+			case 1:
+				wire.ServeHTTP(httptest.NewRecorder(), r)
+				panic(http.ErrAbortHandler)
+			case 2:
+				writeReply(w, newError(http.StatusTooManyRequests, "overloaded", "no room"))
+				return
+			}
+		}
+		wire.ServeHTTP(w, r)
+	}
+	proxy := proxyTo(t, serve(t, losesThenRefuses), serve(t, losesThenRefuses))
+	got := post(t, proxy, body, headers...)
+	if got.status == http.StatusTooManyRequests {
+		got = post(t, proxy, body, headers...)
+	}
+	if got.status != http.StatusOK {
+		t.Fatal(got)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.billed) != 1 {
+		return fmt.Errorf("one answer is billed under %d ids", len(d.billed))
+	}
+	return nil
+}
+
+func TestKnownARefusalAfterALostReplyIsBilled(t *testing.T) {
+	known.Fails(t, "refusal-after-lost-reply-is-billed", billsAfterRefusal(t))
+}
+
+func TestARetryWithItsTicketAfterARefusalIsBilledOnce(t *testing.T) {
+	must(t, billsAfterRefusal(t, "Baton-Ticket", fmt.Sprint(time.Now().Unix(), "-mine")))
 }
 
 func TestAClientsOwnTicketIsKeptWhileItCounts(t *testing.T) {
