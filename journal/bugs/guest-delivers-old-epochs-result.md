@@ -33,4 +33,4 @@ Each such result was computed while its epoch's lease ran, and is sent under a l
 - In 4 of the 11, the next stage took the result, and stages know of no successors. A gateway could only fail the stream afterwards.
 - So the rule would end streams whose tokens are right, and the audit would still fail such runs.
 
-**Test.** `TestKnownAGuestDeliversAResultOfItsOldEpoch`.
+**Test.** `TestKnownAGuestDeliversAResultOfItsOldEpoch`. Seed 6925 came to show it after other fixes had shifted the seeds, and is an expected failure of its own, `TestKnownASeedHasAGuestDeliverAResultOfItsOldEpoch`. Of 20,000 fresh seeds from 71000000, one showed it before those fixes, and none after.
