@@ -80,7 +80,7 @@ Model testers numbered the release's bugs, worst first. The later finds follow, 
 | [relayed-streams-each-keep-document](bugs/relayed-streams-each-keep-document.md) | Relayed streams of one document each count it | not reached | `relayed-streams-each-keep-document` |
 | [woken-gateway-keeps-state](bugs/woken-gateway-keeps-state.md) | A woken gateway's old state stayed for 11 s | not reached | no test yet |
 | [Seed 48929](bugs/audit-excuses-tiny-cut.md) | An heir ran a step whose result its holder had kept | not reached | no test yet |
-| Seed 8004743 | Results were kept past their limit after a delay in the network | not reached | no test yet |
+| [late-results-stay-longer](bugs/late-results-stay-longer.md) | Results were kept past their limit after a delay in the network | not reached | `late-results-stay-longer` |
 | A random history | A woken gateway did not recover from a wipe, pauses and stages' restarts | not reached | no test yet |
 | `real-speed` | About 1% of requests were refused with no fault, in three of six runs of a related build | not reached | no test yet |
 | Seed 71301 of `make promises` | A move made no progress for 45 s while the directory's disk stalled | not reached | no test yet |

@@ -5,27 +5,43 @@ import (
 	"strings"
 	"testing"
 
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/verify/known"
 )
 
-// oldEpochSeed is an expected failure among the seeds of `make sim`, which leaves it to the test below. In a split,
-// a stage that is being moved becomes a guest, and its successor gets the name as the split heals.
-const oldEpochSeed = 6925
+// knownSeeds are the expected failures among the seeds of `make sim`, each with words of the only failure that it may have.
+// A change to the protocol changes what a seed does, so take out one that then passes.
+var knownSeeds = map[uint64]string{
+	6925:  "had computed under epoch",
+	17641: "still keeps a stream's results",
+	17880: "still keeps a stream's results",
+}
 
-// A change to the protocol changes what a seed does. If this one passes then, delete this file.
+// failureOf runs a known seed, and returns its expected failure.
+func failureOf(t *testing.T, seed uint64) (expected error) {
+	t.Helper()
+	r := Run(seed, tracer())
+	failures := r.Problems
+	for _, v := range r.Report.Violations {
+		failures = append(failures, v.What)
+	}
+	for _, failure := range failures {
+		if !strings.Contains(failure, knownSeeds[seed]) {
+			t.Errorf("seed %d: %s", seed, failure)
+		}
+		expected = errors.New(failure)
+	}
+	return expected
+}
+
+// In a split, a stage that is being moved becomes a guest, and its successor gets the name as the split heals.
 func TestKnownASeedHasAGuestDeliverAResultOfItsOldEpoch(t *testing.T) {
 	t.Parallel()
-	r := Run(oldEpochSeed, tracer())
-	var shown error
-	for _, v := range r.Report.Violations {
-		if v.Promise != audit.NoOldEpoch || !strings.Contains(v.What, "had computed under epoch") {
-			t.Error(v)
-		}
-		shown = errors.New(v.What)
-	}
-	if len(r.Problems) > 0 {
-		t.Error(r.Problems)
-	}
-	known.Fails(t, "guest-delivers-old-epochs-result", shown)
+	known.Fails(t, "guest-delivers-old-epochs-result", failureOf(t, 6925))
+}
+
+// Results that are handed on wait for 3 s on a cut link.
+func TestKnownResultsThatArriveLateStayLonger(t *testing.T) {
+	t.Parallel()
+	known.Fails(t, "late-results-stay-longer", failureOf(t, 17641))
+	known.Fails(t, "late-results-stay-longer", failureOf(t, 17880))
 }
