@@ -1,8 +1,8 @@
 # What became of the bugs of 95bd87c2
 
 - **The release's 63 numbered bugs:** 33 fixed, 26 fixed in part, 1 no fix possible, 2 tried and failed, 1 not reached.
-- **The 151 finds since:** 105 fixed, 32 fixed in part, 0 no fix possible, 3 tried and failed, 11 not reached.
-- **Still open:** 57 rows of the README's [known issues](../README.md#known-issues), and 18 entries there with no test yet.
+- **The 152 finds since:** 105 fixed, 33 fixed in part, 0 no fix possible, 3 tried and failed, 11 not reached.
+- **Still open:** 58 rows of the README's [known issues](../README.md#known-issues), and 18 entries there with no test yet.
 
 Model testers numbered the release's bugs, worst first. The later finds follow, open ones first. Many are further shapes of a numbered bug, or were caused by a fix, so several lines can leave the same row.
 
@@ -74,13 +74,13 @@ Model testers numbered the release's bugs, worst first. The later finds follow, 
 | **14.2** [tests-became-laxer](bugs/tests-became-laxer.md) | Tests had become laxer. Some still wait for juries, or have chosen seeds | fixed in part | no test yet |
 | **14.3** [tests-fail-by-chance](bugs/tests-fail-by-chance.md) | Seeds and tests failed by chance. Starved tests still fail, and so do some seeds of known issues | fixed in part | |
 | [gateway-misses-restarted-stages](bugs/gateway-misses-restarted-stages.md) | A gateway that lacks the directory misses stages that restart | not reached | `gateway-misses-restarted-stages` |
-| [late-word-bills-cached-prefix](bugs/late-word-bills-cached-prefix.md) | A late word from a middle stage bills a cached prefix | not reached | `late-word-bills-cached-prefix` |
+| [late-results-stay-longer](bugs/late-results-stay-longer.md) | Results that arrive late stay past their limit | not reached | `late-results-stay-longer` |
 | [nameless-gateway-never-visits](bugs/nameless-gateway-never-visits.md) | A gateway with no name never becomes a guest | not reached | `nameless-gateway-never-visits` |
 | [plain-conversations-change-version](bugs/plain-conversations-change-version.md) | Conversations of plain prompts change version at another proxy | not reached | `plain-conversations-change-version` |
+| [refusal-after-lost-reply-is-billed](bugs/refusal-after-lost-reply-is-billed.md) | The proxy can refuse a request that is billed | not reached | `refusal-after-lost-reply-is-billed` |
 | [relayed-streams-each-keep-document](bugs/relayed-streams-each-keep-document.md) | Relayed streams of one document each count it | not reached | `relayed-streams-each-keep-document` |
 | [woken-gateway-keeps-state](bugs/woken-gateway-keeps-state.md) | A woken gateway's old state stayed for 11 s | not reached | no test yet |
 | [Seed 48929](bugs/audit-excuses-tiny-cut.md) | An heir ran a step whose result its holder had kept | not reached | no test yet |
-| [late-results-stay-longer](bugs/late-results-stay-longer.md) | Results were kept past their limit after a delay in the network | not reached | `late-results-stay-longer` |
 | A random history | A woken gateway did not recover from a wipe, pauses and stages' restarts | not reached | no test yet |
 | `real-speed` | About 1% of requests were refused with no fault, in three of six runs of a related build | not reached | no test yet |
 | Seed 71301 of `make promises` | A move made no progress for 45 s while the directory's disk stalled | not reached | no test yet |
@@ -101,6 +101,7 @@ Model testers numbered the release's bugs, worst first. The later finds follow, 
 | [gateway-restart-gives-502](bugs/gateway-restart-gives-502.md) | A graceful restart of a gateway failed requests behind HAProxy | fixed in part | no test yet |
 | [halt-and-gateway-restart-redo-steps](bugs/halt-and-gateway-restart-redo-steps.md) | A gateway's restart just after a halt lost the stage's results | fixed in part | `restart-loses-left-results`, `halt-and-hung-call-stall` |
 | [idle-client-holds-drain](bugs/idle-client-holds-drain.md) | A client that had caught up held a drain for a minute | fixed in part | `idle-client-holds-drain` |
+| [late-word-bills-cached-prefix](bugs/late-word-bills-cached-prefix.md) | A late word from a middle stage billed a cached prefix | fixed in part | no test yet |
 | [llama-cache-lacks-template](bugs/llama-cache-lacks-template.md) | With the Hub down, a cache with no chat template was another version | fixed in part | `llama-cache-lacks-further-template` |
 | [lone-member-misses-late-damage](bugs/lone-member-misses-late-damage.md) | A stage's only process was compared with just one earlier answer | fixed in part | `brief-fault-bars-own-machine` |
 | [long-prompts-get-new-refusals](bugs/long-prompts-get-new-refusals.md) | Streams of one long document filled a gateway | fixed in part | `relayed-streams-each-keep-document` |
