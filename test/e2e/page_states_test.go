@@ -84,6 +84,7 @@ func TestLivePageKnowsWhatIsMissingThroughARestart(t *testing.T) {
 	r.run("move", stageName(1, 1))
 	page.await(`$('.vacant[data-name="fake/r0/s1"]') && $("#figures").innerText.includes("11 of 11") && $("#verdict.healthy")`)
 
+	r.freeze(replicaNames(2)...) // a thread that waits for the disk would delay its exit, which is then an incident of its own
 	r.kill(replicaNames(2)...)
 	const verdict, incident = "Degraded: 4 stages on rack-7 are missing", "Lost 4 stages on rack-7"
 	page.awaitIncident(incident)
