@@ -2,7 +2,7 @@
 
 - **The release's 63 numbered bugs:** 33 fixed, 26 fixed in part, 1 no fix possible, 2 tried and failed, 1 not reached.
 - **The 152 finds since:** 105 fixed, 33 fixed in part, 0 no fix possible, 3 tried and failed, 11 not reached.
-- **Still open:** 58 rows of the README's [known issues](../README.md#known-issues), and 18 entries there with no test yet.
+- **Still open:** 67 rows of the README's [known issues](../README.md#known-issues), and 11 entries there with no test yet.
 
 Model testers numbered the release's bugs, worst first. The later finds follow, open ones first. Many are further shapes of a numbered bug, or were caused by a fix, so several lines can leave the same row.
 
@@ -10,14 +10,14 @@ Model testers numbered the release's bugs, worst first. The later finds follow, 
 
 | Bug | Subject | State | What remains in the README |
 | --- | --- | --- | --- |
-| **8.1** [flaky-loser-is-let-back-in](bugs/flaky-loser-is-let-back-in.md), [two-losers-outvote-three](bugs/two-losers-outvote-three.md), [one-process-outvotes-three](bugs/one-process-outvotes-three.md), [flaky-machine-replaces-sound-one](bugs/flaky-machine-replaces-sound-one.md), [silent-peers-admit-newcomer](bugs/silent-peers-admit-newcomer.md) | A kill or pause let a shut-out machine back in, or shut sound ones out | fixed in part | `wrong-pair-outvotes-remnant`, `wrong-engine-takes-sound-name`, `loser-outlasts-its-witnesses`, no test yet |
+| **8.1** [flaky-loser-is-let-back-in](bugs/flaky-loser-is-let-back-in.md), [two-losers-outvote-three](bugs/two-losers-outvote-three.md), [one-process-outvotes-three](bugs/one-process-outvotes-three.md), [flaky-machine-replaces-sound-one](bugs/flaky-machine-replaces-sound-one.md), [silent-peers-admit-newcomer](bugs/silent-peers-admit-newcomer.md) | A kill or pause let a shut-out machine back in, or shut sound ones out | fixed in part | `wrong-pair-outvotes-remnant`, `wrong-engine-takes-sound-name`, `loser-outlasts-its-witnesses`, `unchecked-engine-replaces-sound-one` |
 | **8.2** [slow-spell-stops-checks](bugs/slow-spell-stops-checks.md), [many-moves-hide-wrong-machine](bugs/many-moves-hide-wrong-machine.md) | A slow spell stopped a machine's checks, and a stream forgot a wrong machine | fixed | |
 | **8.3** [llama-sidecar-changes-penalties](bugs/llama-sidecar-changes-penalties.md) | A shared Llama sidecar changed tokens | fixed | |
 | **8.4** [relayed-stream-keeps-callers-prompt](bugs/relayed-stream-keeps-callers-prompt.md) | A relayed stream answered another prompt | fixed | |
 | **8.5** [stopped-spare-loses-state](bugs/stopped-spare-loses-state.md), [long-name-move-loses-state](bugs/long-name-move-loses-state.md) | A move lost a service's state | fixed | |
 | **8.6** [move-reruns-calls](bugs/move-reruns-calls.md), [paused-counter-counts-twice](bugs/paused-counter-counts-twice.md) | A move ran calls twice | fixed | |
 | **8.7** [live-gzip-loses-usage](bugs/live-gzip-loses-usage.md), [full-disk-exit-does-not-wait](bugs/full-disk-exit-does-not-wait.md), [usage-skips-gzipped-jsonl](bugs/usage-skips-gzipped-jsonl.md) | Usage was lost in silence | fixed in part | `folder-move-loses-finished-file` |
-| **8.8** [replaced-key-leaves-the-bill](bugs/replaced-key-leaves-the-bill.md), [proxy-drops-ticket](bugs/proxy-drops-ticket.md), [key-change-bills-ticket-twice](bugs/key-change-bills-ticket-twice.md) | A request was billed to the wrong key, or twice | fixed in part | no test yet |
+| **8.8** [replaced-key-leaves-the-bill](bugs/replaced-key-leaves-the-bill.md), [proxy-drops-ticket](bugs/proxy-drops-ticket.md), [key-change-bills-ticket-twice](bugs/key-change-bills-ticket-twice.md) | A request was billed to the wrong key, or twice | fixed in part | `wipe-bills-ticket-twice`, no test yet |
 | **8.9** [reset-drops-cordon](bugs/reset-drops-cordon.md) | Confirmed cordons and shares were lost | fixed | |
 | **8.10** [full-disk-drops-history](bugs/full-disk-drops-history.md), [restart-drops-incidents](bugs/restart-drops-incidents.md) | Traces and incidents were lost | fixed | |
 | **8.11** [new-proxy-ignores-shares](bugs/new-proxy-ignores-shares.md) | A version at 0% answered chats and counted tokens | fixed | |
@@ -46,9 +46,9 @@ Model testers numbered the release's bugs, worst first. The later finds follow, 
 | **11.2** [cut-machine-holds-its-streams](bugs/cut-machine-holds-its-streams.md), [idle-gateway-accepts-without-stage](bugs/idle-gateway-accepts-without-stage.md) | A cut-off gateway kept its streams, and an idle one accepted work with no stage | fixed | |
 | **11.3** [cell-keeps-stage-on-one-machine](bugs/cell-keeps-stage-on-one-machine.md) | A cell had a whole stage on one machine | fixed | |
 | **11.4** [cordon-misses-guest-gateway](bugs/cordon-misses-guest-gateway.md) | `drain`, `cordon` and `share` reported a success that was not so | fixed in part | `cordon-forgets-paused-host` |
-| **11.5** [cell-loses-its-jury](bugs/cell-loses-its-jury.md), [split-side-never-serves](bugs/split-side-never-serves.md) | With no directory, the loss of a few gateways ended healthy leases | fixed in part | `cell-loses-its-jury`, no test yet |
+| **11.5** [cell-loses-its-jury](bugs/cell-loses-its-jury.md), [split-side-never-serves](bugs/split-side-never-serves.md) | With no directory, the loss of a few gateways ended healthy leases | fixed in part | `cell-loses-its-jury`, `new-node-loses-name-in-outage` |
 | **11.6** [split-side-never-serves](bugs/split-side-never-serves.md) | Nodes that could serve as guests did not | fixed in part | `last-gateway-waits-for-silent-stage`, `nameless-gateway-never-visits` |
-| **11.7** [dead-build-bars-new-stages](bugs/dead-build-bars-new-stages.md), [leftover-guest-hides-new-stages](bugs/leftover-guest-hides-new-stages.md), [replace-leaves-listed-guest](bugs/replace-leaves-listed-guest.md), [first-probe-needs-directory](bugs/first-probe-needs-directory.md) | A dead build or a leftover guest kept new stages out | fixed in part | no test yet |
+| **11.7** [dead-build-bars-new-stages](bugs/dead-build-bars-new-stages.md), [leftover-guest-hides-new-stages](bugs/leftover-guest-hides-new-stages.md), [replace-leaves-listed-guest](bugs/replace-leaves-listed-guest.md), [first-probe-needs-directory](bugs/first-probe-needs-directory.md) | A dead build or a leftover guest kept new stages out | fixed in part | `replace-leaves-new-guest` |
 | **11.8** [next-cordon-refuses-requests](bugs/next-cordon-refuses-requests.md), [cordon-shuns-whole-balancer](bugs/cordon-shuns-whole-balancer.md) | A cordon got requests refused behind a balancer | fixed | |
 | **11.9** [batch-log-stalls-priority](bugs/batch-log-stalls-priority.md), [batch-logprobs-lock-out-priority](bugs/batch-logprobs-lock-out-priority.md), [haproxy-cuts-preempted-batch-stream](bugs/haproxy-cuts-preempted-batch-stream.md) | Batch work held up priority work, and the balancer cut it | fixed | |
 | **11.10** [second-lost-relay-fails-long-prompt](bugs/second-lost-relay-fails-long-prompt.md), [takeover-of-cell-is-forgotten](bugs/takeover-of-cell-is-forgotten.md), [large-request-misses-other-cell](bugs/large-request-misses-other-cell.md) | Between cells, prompts failed and requests that fitted were refused | fixed | |
@@ -70,7 +70,7 @@ Model testers numbered the release's bugs, worst first. The later finds follow, 
 | **13.5** [llama-offline-cache-splits-version](bugs/llama-offline-cache-splits-version.md), [llama-cached-model-needs-hub](bugs/llama-cached-model-needs-hub.md), [tokenize-blanks-special-tokens](bugs/tokenize-blanks-special-tokens.md) | One commit of a model became two versions, or needed the Hub | fixed in part | `llama-cache-lacks-further-template` |
 | **13.6** [raised-share-loses-conversations](bugs/raised-share-loses-conversations.md), [resume-of-stopped-stream-rebuilds](bugs/resume-of-stopped-stream-rebuilds.md) | Raising a share moved conversations away, and a stopped stream's resume rebuilt | fixed in part | `raised-share-takes-remainder` |
 | **13.7** | The documents contradicted each other | fixed | |
-| **14.1** [audit-excuses-tiny-cut](bugs/audit-excuses-tiny-cut.md), [audit-misses-resumed-wait](bugs/audit-misses-resumed-wait.md), [audit-passes-cut-record](bugs/audit-passes-cut-record.md) | `baton audit` passed runs that broke promises | fixed in part | `audit-misses-late-step`, `audit-misses-repeated-request`, no test yet |
+| **14.1** [audit-excuses-tiny-cut](bugs/audit-excuses-tiny-cut.md), [audit-misses-resumed-wait](bugs/audit-misses-resumed-wait.md), [audit-passes-cut-record](bugs/audit-passes-cut-record.md) | `baton audit` passed runs that broke promises | fixed in part | `audit-misses-late-step`, `audit-misses-repeated-request`, `audit-splits-resumed-wait`, `audit-excuses-gateways-cut` |
 | **14.2** [tests-became-laxer](bugs/tests-became-laxer.md) | Tests had become laxer. Some still wait for juries, or have chosen seeds | fixed in part | no test yet |
 | **14.3** [tests-fail-by-chance](bugs/tests-fail-by-chance.md) | Seeds and tests failed by chance. Starved tests still fail, and so do some seeds of known issues | fixed in part | |
 | [gateway-misses-restarted-stages](bugs/gateway-misses-restarted-stages.md) | A gateway that lacks the directory misses stages that restart | not reached | `gateway-misses-restarted-stages` |
@@ -92,7 +92,7 @@ Model testers numbered the release's bugs, worst first. The later finds follow, 
 | [convict-wins-with-old-ruling](bugs/convict-wins-with-old-ruling.md) | A convicted machine's old ruling shut out a sound newcomer | fixed in part | `tie-loser-stays-out` |
 | [cordon-forgets-paused-host](bugs/cordon-forgets-paused-host.md) | A wipe of the directory hid a paused host from a cordon | fixed in part | `cordon-forgets-paused-host` |
 | [drain-misses-paused-host](bugs/drain-misses-paused-host.md) | A paused host was reported as drained | fixed in part | `cordon-forgets-paused-host` |
-| [drain-trusts-unusable-new-peer](bugs/drain-trusts-unusable-new-peer.md) | A drain trusted a new peer that no gateway had admitted | fixed in part | no test yet |
+| [drain-trusts-unusable-new-peer](bugs/drain-trusts-unusable-new-peer.md) | A drain trusted a new peer that no gateway had admitted | fixed in part | `cordoned-gateway-vouches-for-peer` |
 | [drain-with-no-directory-holds-resumes](bugs/drain-with-no-directory-holds-resumes.md) | With no directory, a stage with no lease held up resumes on the other machine | fixed in part | `lone-machine-waits-for-the-other` |
 | [dropped-standby-frees-results](bugs/dropped-standby-frees-results.md) | A holder that had become a standby freed the results of its own steps | fixed in part | no test yet |
 | [emptied-usage-file-loses-lines](bugs/emptied-usage-file-loses-lines.md) | Emptying a live usage file lost billed requests | fixed in part | `folder-move-loses-finished-file` |
@@ -101,11 +101,11 @@ Model testers numbered the release's bugs, worst first. The later finds follow, 
 | [gateway-restart-gives-502](bugs/gateway-restart-gives-502.md) | A graceful restart of a gateway failed requests behind HAProxy | fixed in part | no test yet |
 | [halt-and-gateway-restart-redo-steps](bugs/halt-and-gateway-restart-redo-steps.md) | A gateway's restart just after a halt lost the stage's results | fixed in part | `restart-loses-left-results`, `halt-and-hung-call-stall` |
 | [idle-client-holds-drain](bugs/idle-client-holds-drain.md) | A client that had caught up held a drain for a minute | fixed in part | `idle-client-holds-drain` |
-| [late-word-bills-cached-prefix](bugs/late-word-bills-cached-prefix.md) | A late word from a middle stage billed a cached prefix | fixed in part | no test yet |
+| [late-word-bills-cached-prefix](bugs/late-word-bills-cached-prefix.md) | A late word from a middle stage billed a cached prefix | fixed in part | `late-word-bills-work-as-cached` |
 | [llama-cache-lacks-template](bugs/llama-cache-lacks-template.md) | With the Hub down, a cache with no chat template was another version | fixed in part | `llama-cache-lacks-further-template` |
 | [lone-member-misses-late-damage](bugs/lone-member-misses-late-damage.md) | A stage's only process was compared with just one earlier answer | fixed in part | `brief-fault-bars-own-machine` |
 | [long-prompts-get-new-refusals](bugs/long-prompts-get-new-refusals.md) | Streams of one long document filled a gateway | fixed in part | `relayed-streams-each-keep-document` |
-| [lost-cell-refuses-retries](bugs/lost-cell-refuses-retries.md) | With no directory, a cell that had lost its gateways got all retries refused | fixed in part | no test yet |
+| [lost-cell-refuses-retries](bugs/lost-cell-refuses-retries.md) | With no directory, a cell that had lost its gateways got all retries refused | fixed in part | `lost-cell-refuses-one-retry` |
 | [lowered-share-moves-others](bugs/lowered-share-moves-others.md) | Lowering a share moved conversations between other versions | fixed in part | `raised-share-takes-remainder` |
 | [moved-gateway-takes-other-fleet](bugs/moved-gateway-takes-other-fleet.md) | A gateway that had moved to another cluster later took its old fleet along | fixed in part | `moved-gateway-takes-other-fleet` |
 | [new-gateway-admits-loser](bugs/new-gateway-admits-loser.md) | A new gateway admitted a loser before it had heard its peers | fixed in part | `loser-outlasts-its-witnesses` |

@@ -40,7 +40,7 @@ Their tests are in `accounts_test.go`. Old records have no such accounts, so the
 - `pause-in-close-starts-late-steps`. Its record is the same as that of a pause inside the call. Recording the time of the call itself was rejected unbuilt: a pause between the check and the call can happen in any correct run. The stage's own account of the pause does not place it either. This is the known issue `audit-misses-late-step`, shown by `TestAStepMayNotStartAfterAPause`.
 - `haproxy-reruns-whole-reply`. Its record is the same as that of two clients with one prompt. Matching the inputs' checksums after a gateway's death was rejected unbuilt, as it would accuse those clients. This is the known issue `audit-misses-repeated-request`, shown by `TestABalancerMayNotRepeatARequest`.
 - `resume-skips-late-heir`, if its cut of one link is listed as a cut of the stage. Nothing in the record shows that others reached that stage. The manual says to leave such a cut out.
-- With no `--faults`: a gateway's own cut, which its stages cannot tell from theirs, and a resume's verdict on a stage that had no work from that gateway.
+- With no `--faults`: a gateway's own cut, which its stages cannot tell from theirs, and a resume's verdict on a stage that had no work from that gateway. The first is the known issue `audit-excuses-gateways-cut`, shown by `TestKnownWithNoFaultsAGatewaysOwnCutExcusesARepeat`.
 
 **The simulator's waivers are gone.** Random runs had been spared three rules. Without them:
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestAWaitIsFollowedIntoItsResume`.
 
-**What is left.** The parts before and after the resume have 5 s each. A prompt with no token yet is not followed.
+**What is left.** The parts before and after the resume have 5 s each. A prompt with no token yet is not followed. This is the known issue `audit-splits-resumed-wait`, shown by `TestKnownTheAuditLosesPartsOfAWaitAtAResume`.

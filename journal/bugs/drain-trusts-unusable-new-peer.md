@@ -10,6 +10,6 @@
 
 **Test.** `TestAPeerThatNoGatewayHasAdmittedIsNoReplica`, which failed without the fix. The tester's script passes.
 
-**A second shape.** Another model tester drained the only gateway that could reach the peer. So a gateway at the place vouches for no stage: `TestAGatewayAtThePlaceVouchesForNoStage`. One that is cordoned elsewhere still does.
+**A second shape.** Another model tester drained the only gateway that could reach the peer. So a gateway at the place vouches for no stage: `TestAGatewayAtThePlaceVouchesForNoStage`. One that is cordoned elsewhere still does. This is the known issue `cordoned-gateway-vouches-for-peer`, shown by `TestKnownACordonedGatewayVouchesForAStage`.
 
 **Cost.** That wait, which a drain can have twice. Each gateway's answer to the check lists its stages.

@@ -14,4 +14,4 @@
 
 **A wrong guess.** Making it an ended binding as soon as a search found it cost a resume its standby, and so a rebuild of 6 s after the next loss. It now changes only when its state goes.
 
-**What is left.** One that is sent to the disk before its heir has caught up has its results only with its state, as any stored standby does. No run has shown that.
+**What is left.** One that is sent to the disk before its heir has caught up has its results only with its state, as any stored standby does. No run has shown that. Scripts that crowded the old holder with long prompts did not: the gateway dropped the standby, which then kept its results, or handed a long stream back at once.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAReplacementMustRepeatTheFirstAnswer`.
 
-**What is left.** An engine that gets no made-up input has no first answer in its record, so it is compared only once it is listed. It gets no work if it is wrong, but it has the name by then.
+**What is left.** An engine that gets no made-up input has no first answer in its record, so it is compared only once it is listed. It gets no work if it is wrong, but it has the name by then. This is the known issue `unchecked-engine-replaces-sound-one`, shown by `TestKnownAWrongEngineThatGetsNoMadeUpInputMayReplaceASoundOne`.

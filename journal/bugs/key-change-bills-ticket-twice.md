@@ -10,6 +10,6 @@
 
 **Test.** `TestATicketsIDOutlivesAChangeOfTheSecret`.
 
-**Cost.** Two tries still get two ids if the directory gets a new incarnation between them, or if one reaches a gateway of 95bd87c2 and the other a later one.
+**Cost.** Two tries still get two ids if the directory gets a new incarnation between them, or if one reaches a gateway of 95bd87c2 and the other a later one. The first is the known issue `wipe-bills-ticket-twice`, shown by `TestKnownATicketGetsAnotherIDAfterAWipe`.
 
 **What was rejected.** No function of a gateway's two keys will do: it must agree between each step and the next, and so between the old key alone and the new key alone. A digest with no key survives everything, but an id has only 64 free bits. About 2^32 hashes would find two requests that share a bill.

@@ -10,7 +10,7 @@
 
 **Tests.** `TestAStagesLateAnswerLeavesAPrefixCached` and `TestAMiddleStagesLateAnswerDoesNotMakeAStoredPrefixComputed` fail without the fix. `TestAPrefixThatOneStageComputesIsNotCached` fails without the new message.
 
-**Cost.** One message for such a stage. If that is late, or the stage has computed the prefix before its reader asks, the prefix is billed as cached.
+**Cost.** One message for such a stage. If that is late, or the stage has computed the prefix before its reader asks, the prefix is billed as cached. This is the known issue `late-word-bills-work-as-cached`. `TestKnownAMiddleStagesLateWordBillsItsWorkAsCached` shows the late word.
 
 **Tried.** Only the reports of progress that were already sent. A stage may send none for 5 s, so a restarted one computed 2,944 positions that were billed as cached.
 

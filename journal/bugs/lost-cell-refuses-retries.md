@@ -12,4 +12,4 @@
 
 **Cost.** Such a gateway links to the lost cell's stages, until 30 s after its last retry.
 
-**What is left.** A retry is still refused once if it comes just as the cell is lost, and the waits for its gateways and for a silent stage add up to 2.9 s. The longest in the simulator was 2.5 s.
+**What is left.** A retry is still refused once if it comes just as the cell is lost, and the waits for its gateways and for a silent stage add up to 2.9 s. The longest in the simulator was 2.5 s. With a permit of 0.5 s it is refused there too. This is the known issue `lost-cell-refuses-one-retry`, shown by `TestKnownARetryIsRefusedAsACellLosesItsGateways`.

@@ -12,4 +12,6 @@
 
 **Cost.** One more read for each claim of a guest whose name is held, and one question for each holder.
 
+**What is left.** A guest seems younger by as long as its notice takes, so one that began just before the move stays. This is the known issue `replace-leaves-new-guest`, shown by `TestKnownAMoveMissesAGuestThatHasJustBegun`.
+
 **What lost, by argument.** The guest could obey the mark that a move leaves in its record. But that may be on the record of its own dead predecessor, and nothing would restart the stage. It would also leave for a process that no gateway can use.

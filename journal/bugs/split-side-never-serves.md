@@ -16,6 +16,6 @@ A stranded gateway invites nobody while a holder of one of its streams is silent
 
 **What lost, by argument.** More seats for the larger zone only move the fault, since any jury of five can lose three. Letting any gateway become a guest costs stages that paused their state, and has one that is cut off take its clients back.
 
-**What is left.** A gateway that has the directory invites only until each stage has one holder.
+**What is left.** A gateway that has the directory invites only until each stage has one holder. A node that has no jury yet loses its name in an outage. This is the known issue `new-node-loses-name-in-outage`, shown by `TestKnownAStageThatHasJustStartedLosesItsNameInAnOutage`.
 
 **Found later.** A model reader who checked the guarantees showed two more shapes in the simulator: [batch work](batch-work-keeps-side-down.md), and [a pause of a whole stage](paused-stage-needs-directory.md).
