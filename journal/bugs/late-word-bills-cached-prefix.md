@@ -12,6 +12,8 @@
 
 **Cost.** One message for such a stage. If that is late, or the stage has computed the prefix before its reader asks, the prefix is billed as cached. This is the known issue `late-word-bills-work-as-cached`. `TestKnownAMiddleStagesLateWordBillsItsWorkAsCached` shows the late word.
 
+**A regression.** A model tester froze a stage before it had answered. Its heir found 640 tokens and computed 12,000, which were all billed as cached. What an heir has found now counts too, and `TestWhatAnHeirLacksOfAPrefixIsComputed` fails without that. The tester once saw 192 positions of a first stage's heir that had found nothing billed as cached. That is open, in the same row.
+
 **Tried.** Only the reports of progress that were already sent. A stage may send none for 5 s, so a restarted one computed 2,944 positions that were billed as cached.
 
 **Not chosen.** An answer from every stage costs a message for each stage of each request, and can be as late.

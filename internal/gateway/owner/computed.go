@@ -32,6 +32,8 @@ func (g *Generation) leastFound() int {
 	for stage := range g.slots {
 		if s := &g.slots[stage]; s.reused > 0 || s.computes {
 			least = min(least, s.found)
+		} else if heir := s.current; heir != nil && heir.copied.reused > 0 { // its predecessor never answered
+			least = min(least, heir.copied.found)
 		}
 	}
 	return least

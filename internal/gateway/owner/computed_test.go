@@ -33,3 +33,14 @@ func TestAMiddleStagesLateAnswerDoesNotMakeAStoredPrefixComputed(t *testing.T) {
 		t.Errorf("30 positions were computed after 960, and the bill has %+v", got)
 	}
 }
+
+// The first holder was lost before it had answered.
+func TestWhatAnHeirLacksOfAPrefixIsComputed(t *testing.T) {
+	heir := slot{current: &Binding{copied: Copied{reused: 64, found: 64}}}
+	g := Generation{id: 1, prompt: 1000, slots: []slot{heir, {reused: 960, found: 960}}}
+	g.history.Commit(g.prompt)
+	g.in.Cursor = 990
+	if got := g.Computed(); got != (Part{64, 926}) {
+		t.Errorf("926 positions were computed after 64, and the bill has %+v", got)
+	}
+}
