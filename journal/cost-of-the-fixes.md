@@ -58,3 +58,54 @@ The same guest. The workload has 1,000 stages, 32 gateways and 6,000 streams for
 f659fe2 kept every promise each time, at about 73,000 steps a second and 21 GiB. The comparison is not even: the guest's cores waited for the host's for 477, 77 and 1,017 s in a027db7's runs, and for 67, 67 and 10 s in the others, which were longer.
 
 The shortage of [the collapse](bugs/collapse.md) was survived three times of three on ten cores each, with 2,480 to 2,495 tokens a second afterwards, and no wait over 823 ms. `many-resumes` had worst extra waits of 1,267, 894 and 1,292 ms.
+
+## The fixes since 95bd87c2, at 46436821
+
+The method: `bin/referee -goals -seed 811 bench/workloads/NAME.json` on a 32-core guest (AMD EPYC), with `BATON_NEW_CLUSTER=true` and no warm-up. A turn ran `peak`, `real-speed` and `zone-loss`, with the commit's own referee. The commits took three turns each, 95bd87c2 first. Each one's first turn checked every token, and the others had `-check-every 10`, to save time. `real-speed` also had `-timeline 4s`. The guest's cores waited for the host's for 50, 22 and 8 s in 95bd87c2's turns, and for 8, 26 and 10 s in the others.
+
+Every run is listed, and nothing was tuned. No request failed. All runs kept the promises but 95bd87c2's first of `zone-loss`, in which one first token took 5.4 s during the cut. The referee prints no steps, CPU or memory for such a run. Times are in ms.
+
+| Workload | Figure | 95bd87c2 | 46436821 |
+| --- | --- | --- | --- |
+| `peak` | Worst extra wait at a kill | 296, 235, 273 | 268, 279, 249 |
+| | At a pause | 367, 457, 405 | 444, 465, 392 |
+| | At a drain | 41, 32, 28 | 28, 30, 33 |
+| | At a move | 29, 29, 27 | 31, 33, 29 |
+| | At a join | 37, 37, 30 | 130, 105, 145 |
+| | In the whole run | 435, 457, 405 | 444, 465, 392 |
+| | Extra wait, p99 | 57, 17, 17 | 18, 18, 18 |
+| | First token, p99 | 1,482, 1,247, 1,251 | 1,253, 1,257, 1,265 |
+| | Thousands of steps a second | 25.3, 25.4, 25.4 | 25.4, 25.4, 25.4 |
+| | CPU for a step, µs | 457, 428, 441 | 426, 432, 415 |
+| | GiB | 17.5, 14.7, 14.9 | 14.7, 15.7, 14.9 |
+| | Refused | 0, 0, 0 | 0, 0, 0 |
+| `real-speed` | Worst extra wait at a kill | 84, 110, 36 | 112, 67, 102 |
+| | At a pause | 179, 202, 196 | 148, 226, 290 |
+| | At a drain | 27, 54, 56 | 145, 250, 48 |
+| | At a move | 73, 71, 68 | 193, 125, 49 |
+| | In the whole run | 262, 202, 362 | 266, 522, 290 |
+| | Extra wait, p99 | 17, 23, 22 | 69, 53, 40 |
+| | First token, p99 | 92, 103, 122 | 218, 264, 170 |
+| | Thousands of steps a second | 482, 475, 480 | 453, 461, 467 |
+| | CPU for a step, µs | 34.3, 35.4, 34.7 | 40.3, 39.0, 37.6 |
+| | GiB | 12.0, 12.1, 12.2 | 13.7, 13.7, 12.8 |
+| | Refused | 0, 0, 0 | 0, 0, 151 |
+| `zone-loss` | Worst extra wait at a power loss | 434, 366, 360 | 387, 365, 402 |
+| | At a cut | 421, 406, 409 | 406, 441, 383 |
+| | At a shortage of CPU | 654, 460, 525 | 648, 420, 745 |
+| | At a drain | 102, 74, 97 | 107, 83, 90 |
+| | At a kill | 250, 209, 249 | 252, 231, 191 |
+| | Extra wait, p99 | 68, 51, 53 | 57, 47, 54 |
+| | First token, p99 | 1,594, 1,149, 820 | 887, 824, 1,090 |
+| | The same, in the worst event | 3,930, 1,666, 1,280 | 1,515, 1,426, 1,624 |
+| | Thousands of steps a second | –, 54.8, 55.1 | 54.8, 55.2, 54.4 |
+| | CPU for a step, µs | –, 170, 166 | 170, 167, 180 |
+| | GiB | –, 30.5, 31.1 | 30.6, 30.9, 30.8 |
+| | Refused | 0, 0, 0 | 0, 0, 0 |
+
+Two costs show in all three pairs, and neither was traced to a fix:
+
+- In `real-speed`, by medians, a step takes 12% more CPU, steps a second fall by 4%, memory grows by 1.6 GiB, and both p99s more than double.
+- In `peak`, the worst wait at a join is about three and a half times as long, and now misses its goal of 50 ms.
+
+The 151 refusals are 0.7% of that run's requests. They came between 16 and 20 s, at the end of the ramp, and the first fault is at 28 s. `zone-loss` shows no clear cost. Fixes after 46436821 are not in these figures.

@@ -177,3 +177,50 @@ These were measured on four cores of a busy host:
 `bench/sweep.sh` made this on 8 cores, at commit 9f08b65, with clients that retry as the SDKs do. At ten times the capacity, goodput is 98% of the best rate. The first token's p99 is 2.7 s, against 22.5 s for the release.
 
 It holds less well when all processes share too few cores. With `peak` on 16 cores, first tokens took 13 s and one stream waited 5.7 s. A gateway with one core keeps only a third of its goodput at ten times the load. Checks on engines also take CPU: 144 stages that were held to one core waited 12 to 14 s, against 2 to 4 s in 4184008.
+
+## Before release 95bd87c2
+
+[The goals, and what was measured](last-measurements.md) has the seeds and the method. † marks a run in which the guest's host withheld CPU.
+
+### Losing a zone
+
+`zone-loss` runs 1,250 streams on 72 stages, on 18 one-core machines in three zones. The last two columns ran in turn, on the same seeds. The first had other seeds and another guest.
+
+| One zone | Goal, ms | df7f587f | 198eceef | 4184008 |
+| --- | --: | --: | --: | --: |
+| Loses power | 450 | 378†; 366; 333 | 405; 417; **591** | **1,132†; 1,217; 1,220** |
+| Is cut off | 450 | 393†; 344; 411 | 374; 382; 342 | **1,069†**; 395; **1,118** |
+| Is short of CPU | 450 | **1,683†; 995; 559** | **668; 614; 588** | **1,929†; 1,204; 716** |
+| Drains | 200 | 192†; 79; 93 | 107; 100; 106 | **371†**; 171; **202** |
+| Is killed | 300 | **331†**; 270; 205 | **452**; 241; **1,035** | **868†; 516; 638** |
+| First token, p99, in the worst event | 2,000 | **3,729†**; 1,568; 942 | **3,175**; 1,208; 1,914 | **10,010†; 5,738; 4,354** |
+
+In 4184008's first run, 31 first tokens were later than promised.
+
+### `peak` on one host
+
+`peak` runs 6,000 streams on 160 stages. Each event hits the busiest stage.
+
+| | Goal | dd4f5610 | 4184008 | 24fc50b§ |
+| --- | --: | --: | --: | --: |
+| Kill, ms | 400 | 314; 283; 218 | 247; 236; 262 | 251 |
+| Freeze, ms | 1,000 | 398; 470; 420 | 376; 439; 447 | 303 |
+| Drain, move or join, ms | 50 | 30; 33; 32 | 34; 34; 35 | 30 |
+| First token, p99, ms | 2,000 | 1,230; 1,251; 1,238 | 1,999; 1,249; 1,236 | **2,261** |
+| CPU for a step, µs | | 389; 436; 431 | 438; 413; 421 | 440 |
+| GiB | 14 | **14.1; 14.1; 14.2** | **19.6; 14.3; 14.1** | **22.1** |
+
+§ Another seed and guest. One request in 20 was checked.
+
+### 6,000 streams at 20 tokens a second
+
+`real-speed` keeps two thirds of the host busy. The first three runs are of df7f587f and the fourth of c464683f, each in turn with 4184008. A step costs the same CPU, but most waits at a drain or a move were longer. That did not repeat with both versions side by side, at a quarter of the size.
+
+| | Goal | baton | 4184008 |
+| --- | --: | --: | --: |
+| 1,000 steps a second | 480 | **466†; 460; 475; 467†** | **464†; 446†; 476; 461†** |
+| CPU for a step, µs | | 35.8; 36.7; 35.2; 35.9 | 36.1; 37.6; 35.5; 35.9 |
+| Extra wait, p99, ms | 25 | **62; 64; 30; 39** | **29; 49**; 23; **31** |
+| Kill, ms | 100 | 72; 80; 87; 95 | 64; **121**; 79; **388** |
+| Freeze, ms | 750 | 222; 440; **1,184**; 203 | 378; 290; 388; 260 |
+| Drain or move, ms | 50 | **491; 327; 69; 195** | **51; 176**; 45; **71** |
