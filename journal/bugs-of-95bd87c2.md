@@ -1,8 +1,8 @@
 # What became of the bugs of 95bd87c2
 
 - **The release's 63 numbered bugs:** 33 fixed, 26 fixed in part, 1 no fix possible, 2 tried and failed, 1 not reached.
-- **The 152 finds since:** 105 fixed, 33 fixed in part, 0 no fix possible, 3 tried and failed, 11 not reached.
-- **Still open:** 67 rows of the README's [known issues](../README.md#known-issues), and 11 entries there with no test yet.
+- **The 155 finds since:** 105 fixed, 33 fixed in part, 0 no fix possible, 3 tried and failed, 14 not reached.
+- **Still open:** 67 rows of the README's [known issues](../README.md#known-issues), and 14 entries there with no test yet.
 
 Model testers numbered the release's bugs, worst first. The later finds follow, open ones first. Many are further shapes of a numbered bug, or were caused by a fix, so several lines can leave the same row.
 
@@ -80,6 +80,9 @@ Model testers numbered the release's bugs, worst first. The later finds follow, 
 | [refusal-after-lost-reply-is-billed](bugs/refusal-after-lost-reply-is-billed.md) | The proxy can refuse a request that is billed | not reached | `refusal-after-lost-reply-is-billed` |
 | [relayed-streams-each-keep-document](bugs/relayed-streams-each-keep-document.md) | Relayed streams of one document each count it | not reached | `relayed-streams-each-keep-document` |
 | [woken-gateway-keeps-state](bugs/woken-gateway-keeps-state.md) | A woken gateway's old state stayed for 11 s | not reached | no test yet |
+| [Fresh seeds](checks-after-95bd87c2.md#fresh-seeds) | 18 seeds repeat a step, stall or fail a request, or pass a memory limit | not reached | no test yet |
+| [The scene `long`](checks-after-95bd87c2.md#make-promises) | A kill delays a very long prompt's first token by 5 to 9 s | not reached | no test yet |
+| A ticket in a drain | A ticket's tries through the proxy were once billed three times | not reached | no test yet |
 | [Seed 48929](bugs/audit-excuses-tiny-cut.md) | An heir ran a step whose result its holder had kept | not reached | no test yet |
 | A random history | A woken gateway did not recover from a wipe, pauses and stages' restarts | not reached | no test yet |
 | `real-speed` | About 1% of requests were refused with no fault, in three of six runs of a related build | not reached | no test yet |
