@@ -193,9 +193,9 @@ func (k *sink) offer(ctx context.Context, order *owner.Request, brought cursor.R
 	}
 	waiting, cancel := context.WithTimeout(ctx, newcomerTime)
 	defer cancel()
-	if !g.process.Node.Until(waiting, settled) {
+	if !g.process.Node.UntilBatched(waiting, settled) {
 		order.Patient, err = false, ErrDraining
-		g.process.Node.Do(try)
+		g.process.Node.DoBatched(try)
 	}
 	return err
 }

@@ -45,7 +45,7 @@ func TestAnEventIsInTheRecordBeforeTheNodeSends(t *testing.T) {
 				recorded = recorded || err == nil && strings.Contains(string(text), name)
 			}}}
 			file.Record(record.Event{Kind: record.Claimed, At: now, Name: name})
-			n.network.Send(1, nil)
+			n.network.Send(1, [][]byte{make([]byte, maxParcel+1)}) // which is written within the turn
 		}
 		n.config.Audit = nil
 	})

@@ -1,58 +1,154 @@
 package node
 
 import (
+	"errors"
+	"io"
 	"sync"
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/memory"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/transport"
 )
 
-func TestACrowdDelaysNoSignOfLifeAndFewOtherEvents(t *testing.T) {
-	const size = 16 * crowdPlaces
-	n := start(t, memory.New(testLease), nil)
-	var crowd, arrived sync.WaitGroup
-	var served, glancedAfter, doneAfter int
-	gathered := make(chan struct{})
-	request := func(clock.Time) {
-		<-gathered
-		if served++; doneAfter == 0 {
-			time.Sleep(time.Millisecond) // a lock is fair only among turns that take time
-		}
-	}
-	arrived.Add(size)
-	for range size {
-		crowd.Go(func() {
-			arrived.Done()
-			n.DoBatched(request)
-		})
-	}
-	arrived.Wait()
-	crowd.Go(func() { n.Glance(func(clock.Time) { glancedAfter = served }) })
-	for end := time.Now().Add(5 * time.Second); len(n.line.glance) == 0 && time.Now().Before(end); {
-		time.Sleep(time.Millisecond)
-	}
-	arrived.Add(1)
-	crowd.Go(func() {
-		arrived.Done()
-		n.Do(func(clock.Time) { doneAfter = served })
+// holdLock keeps the node's lock until release is called.
+func holdLock(n *Node) (release func()) {
+	held, released := make(chan struct{}), make(chan struct{})
+	go n.Inspect(func(clock.Time) {
+		close(held)
+		<-released
 	})
-	arrived.Wait()
-	time.Sleep(200 * time.Millisecond) // for all to reach the line
-	close(gathered)
-	crowd.Wait()
-	if glancedAfter > 1 || doneAfter > size/2 {
-		t.Errorf("of a crowd of %d, a glance waited for %d and an event for %d", size, glancedAfter, doneAfter)
+	<-held
+	return sync.OnceFunc(func() { close(released) })
+}
+
+func awaitQueue(t *testing.T, n *Node, q queue, length int) {
+	t.Helper()
+	for end := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+		n.line.mu.Lock()
+		present := n.line.waiting[q].Len()
+		n.line.mu.Unlock()
+		if present >= length {
+			return
+		}
+		if time.Now().After(end) {
+			t.Fatalf("queue %d has %d events, want %d", q, present, length)
+		}
 	}
 }
 
-func TestAGlanceNeedsNoOtherEvent(t *testing.T) {
+func TestNoKindOfEventWaitsBehindAnother(t *testing.T) {
+	const size = 1000
+	for flooded := range queues {
+		n := start(t, memory.New(testLease), nil)
+		release := holdLock(n)
+		defer release()
+		var all sync.WaitGroup
+		served, others := 0, int(queues)-1
+		for range size {
+			all.Go(func() {
+				n.run(flooded, true, func(clock.Time) {
+					if served++; others > 0 {
+						time.Sleep(slice)
+					}
+				})
+			})
+		}
+		awaitQueue(t, n, flooded, size)
+		for q := range queues {
+			if q == flooded {
+				continue
+			}
+			all.Go(func() {
+				n.run(q, true, func(clock.Time) {
+					if others--; served > 1 {
+						t.Errorf("an event of queue %d waited for %d of queue %d", q, served, flooded)
+					}
+				})
+			})
+			awaitQueue(t, n, q, 1)
+		}
+		release()
+		if all.Wait(); served != size {
+			t.Errorf("queue %d had %d of its %d events served", flooded, served, size)
+		}
+	}
+}
+
+// oneFrame is a connection that ends after its frame.
+type oneFrame struct {
+	transport.Conn
+	frame []byte
+}
+
+func (o *oneFrame) Receive() (frame []byte, err error) {
+	if frame, o.frame = o.frame, nil; frame == nil {
+		return nil, io.EOF
+	}
+	return frame, nil
+}
+
+func TestAJurorsFrameDoesNotQueueWithOthers(t *testing.T) {
+	const data, court = 4, 11 // as in package link
+	n := start(t, memory.New(testLease), nil)
+	defer holdLock(n)()
+	go n.network.read(&conn{}, &oneFrame{frame: []byte{data}})
+	go n.network.read(&conn{}, &oneFrame{frame: []byte{court}})
+	awaitQueue(t, n, arrivals, 1)
+	awaitQueue(t, n, vital, 1)
+}
+
+// tickCounter is a machine that counts its ticks.
+type tickCounter struct {
+	idleMachine
+	ticks int
+}
+
+func (c *tickCounter) Tick(clock.Time) { c.ticks++ }
+
+func TestEventsThatWaitShareATick(t *testing.T) {
+	const size = 200
+	n, counter := start(t, memory.New(testLease), nil), &tickCounter{}
+	n.Inspect(func(clock.Time) { n.machine = counter })
+	release := holdLock(n)
+	defer release()
+	var all sync.WaitGroup
+	for range size {
+		all.Go(func() { n.Do(func(clock.Time) {}) })
+	}
+	awaitQueue(t, n, vital, size)
+	release()
+	all.Wait()
+	n.Inspect(func(clock.Time) {
+		if counter.ticks == 0 || counter.ticks > size/2 {
+			t.Errorf("%d events had %d ticks", size, counter.ticks)
+		}
+	})
+}
+
+func TestALeaseIsRenewedWhileTheLockIsHeld(t *testing.T) {
+	t.Parallel()
+	const length = time.Second
+	dir := memory.New(length)
+	n := start(t, dir, nil)
+	must(t, n.Claim(t.Context(), "busy"))
+	defer holdLock(n)()
+	time.Sleep(2 * length)
+	if _, err := dir.Lookup(t.Context(), "busy"); errors.Is(err, directory.ErrNotFound) {
+		t.Error("the name was lost")
+	}
+}
+
+func TestAStoppedNodeTakesOnlyLooks(t *testing.T) {
 	n := start(t, memory.New(testLease), nil)
 	n.Stop(ErrLeft)
 	looked := false
-	n.Glance(func(clock.Time) { looked = true })
-	if !looked {
+	if n.Inspect(func(clock.Time) { looked = true }); !looked {
 		t.Error("it returned without looking")
+	}
+	if n.Do(func(clock.Time) { t.Error("an event ran") }) {
+		t.Error("Do reported that its event ran")
 	}
 }

@@ -77,10 +77,7 @@ func (n *Node) tryClaim(ctx context.Context, name string, leaves func(present st
 		}
 		return directory.ErrHeld // by this claim, until just now
 	}
-	lease.ReportLoad(func() (load int) {
-		n.Inspect(func(clock.Time) { load = n.config.Load() })
-		return load
-	})
+	lease.ReportLoad(func() int { return int(n.load.Load()) })
 	go n.follow(lease)
 	if old != nil {
 		go n.giveUp(old)

@@ -26,11 +26,12 @@ type conn struct {
 	wire   transport.Conn // nil unless connected
 	cancel context.CancelFunc
 	closed bool
+	outlet outlet
 }
 
 // report applies an event of a connection, unless the table has closed it since.
 func (w *network) report(c *conn, event func(link.ConnID, clock.Time)) (open bool) {
-	w.node.Do(func(now clock.Time) {
+	w.node.run(arrivals, true, func(now clock.Time) {
 		if open = !c.closed; open {
 			event(c.id, now)
 		}
@@ -49,7 +50,7 @@ func (w *network) Dial(id link.ConnID, address string) {
 	go func() {
 		began := clock.Now()
 		wire, err := w.node.config.Transport.Dial(ctx, address)
-		w.node.Inspect(func(now clock.Time) { w.node.noteDial(address, err, now-began) })
+		w.node.run(arrivals, false, func(now clock.Time) { w.node.noteDial(address, err, now-began) })
 		if err != nil {
 			w.node.config.Logger.Debug("a dial failed", "address", address, "error", err)
 			w.report(c, w.links.Broken)
@@ -81,8 +82,8 @@ func (w *network) Watch(id link.ConnID, address string) {
 
 func (w *network) Send(id link.ConnID, frames [][]byte) {
 	w.node.commitAudit()
-	if c := w.conns[id]; c != nil && c.wire.Send(frames...) != nil {
-		_ = c.wire.Close() // its reader reports the break
+	if c := w.conns[id]; c != nil {
+		w.node.post.send(&c.outlet, c.wire, frames)
 	}
 }
 
@@ -115,6 +116,7 @@ func (w *network) Close(id link.ConnID) {
 		c.cancel()
 	}
 	if c.wire != nil {
+		w.node.post.write(&c.outlet, c.wire, nil) // its last words, such as a refusal
 		_ = c.wire.Close()
 	}
 }
@@ -130,18 +132,27 @@ func (w *network) closeAll() {
 // out before they were read.
 func (w *network) read(c *conn, wire transport.Conn) {
 	buffered, _ := wire.(transport.Buffered)
-	for {
-		frame, err := wire.Receive()
-		takeRun := func(id link.ConnID, now clock.Time) {
-			for ; err == nil; frame, err = wire.Receive() {
-				w.links.Received(id, frame, now)
-				if c.closed || len(frame) > smallFrame || buffered == nil || !buffered.HasFrame() {
-					return
-				}
-			}
-			w.links.Broken(id, now)
+	var frame []byte
+	var err error
+	open := true
+	takeRun := func(now clock.Time) {
+		if open = !c.closed; !open {
+			return
 		}
-		if !w.report(c, takeRun) || err != nil {
+		for ; err == nil; frame, err = wire.Receive() {
+			w.links.Received(c.id, frame, now)
+			if c.closed || len(frame) > smallFrame || buffered == nil || !buffered.HasFrame() {
+				return
+			}
+		}
+		w.links.Broken(c.id, now)
+	}
+	for open && err == nil {
+		q := arrivals
+		if frame, err = wire.Receive(); link.IsUrgent(frame) {
+			q = vital
+		}
+		if !w.node.run(q, true, takeRun) {
 			return
 		}
 	}
@@ -162,7 +173,7 @@ func (n *Node) serve(wire transport.Conn) {
 	defer func() { _ = wire.Close() }()
 	var w *network
 	c := &conn{wire: wire}
-	if !n.Do(func(now clock.Time) {
+	if !n.run(arrivals, true, func(now clock.Time) {
 		w, c.id = n.network, n.links.Accepted(now) // which also limits the wait for the first frame
 		w.conns[c.id] = c
 	}) {

@@ -23,12 +23,8 @@ func (b *backlog) Receive() ([]byte, error) {
 	if len(b.frames) == 0 {
 		return nil, io.EOF
 	}
-	free := b.node.mu.TryLock()
-	if free {
-		b.node.mu.Unlock()
-	}
 	frame := b.frames[0]
-	b.frames, b.locked = b.frames[1:], append(b.locked, !free)
+	b.frames, b.locked = b.frames[1:], append(b.locked, b.node.line.isTaken())
 	return frame, nil
 }
 

@@ -1,8 +1,8 @@
 // Package node runs a protocol state machine over a real transport, directory and clock.
 //
-// One mutex guards the link table and the machine. Whichever goroutine has an event (a
-// connection's reader, the timer, a caller of Do) takes it, applies the event, and writes what
-// came of it before letting go. So a frame crosses no channel on its way through a process.
+// One lock guards the link table and the machine. Whichever goroutine has an event (a connection's reader,
+// the timer, a caller of Do) takes it, applies that event and others that wait, lets go, and writes what
+// came of them. So on a node that keeps up, a frame crosses no channel on its way through the process.
 package node
 
 import (
@@ -12,7 +12,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,20 +23,13 @@ import (
 	"fernhollow.example/baton/transport"
 )
 
-const (
-	// Batched events are a crowd while they come within crowdGap of each other.
-	crowdGap = 500 * time.Microsecond
-	// crowdWait is the longest that a crowd's messages wait.
-	crowdWait = 2 * time.Millisecond
-)
-
 // Machine is the protocol that a node runs.
 type Machine interface {
 	link.Handler
 	// Start gives the machine the table of a new instance, and Stop takes it away.
 	Start(links *link.Table)
 	Stop(now clock.Time)
-	// Tick is called after every event, and at Deadline.
+	// Tick is called after every turn of events, and at Deadline.
 	Tick(now clock.Time)
 	Deadline() clock.Time
 }
@@ -53,7 +45,7 @@ type Config struct {
 	// Audit may be nil. It is the record that the machine writes to, and the node commits it before
 	// anything is sent and at the end of every turn.
 	Audit record.Log
-	// Meta describes the node in the directory, and Load is its figure there. Load runs under the lock.
+	// Meta describes the node in the directory, and Load is its figure there. Load runs under the lock, in every turn.
 	Meta []byte
 	Load func() int
 	// MayStartAnew reports whether a new instance would cost no work. Only Visit needs it. It runs under the lock.
@@ -87,9 +79,12 @@ type Node struct {
 	move        atomic.Pointer[move] // the latest, or nil
 	toldHolder  atomic.Uint64        // an instance; see tellHolder
 	farewell    farewell
+	load        atomic.Int64 // as of the last tick, so that renewals need no lock
+	batchedAt   atomic.Int64 // a clock.Time; see crowdGap
 	line        line
+	post        post
 
-	mu         sync.Mutex
+	// Guarded by the lock.
 	stopped    bool
 	leaving    bool
 	links      *link.Table
@@ -105,7 +100,6 @@ type Node struct {
 	announced  func(meta []byte) []byte // see Announce
 	alarm      *clock.Alarm
 	wakeAt     clock.Time
-	batchedAt  clock.Time
 	resumeAt   clock.Time // when postponed messages go
 
 	dialErrors map[string]error // by address
@@ -140,7 +134,7 @@ func New(config Config, machine Machine) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		config: config, home: homeOf(config.Directory), machine: machine, listener: listener, address: address, random: NewRandom(), line: newLine(),
+		config: config, home: homeOf(config.Directory), machine: machine, listener: listener, address: address, random: NewRandom(),
 		alarm: alarm, wakeAt: clock.Never, resumeAt: clock.Never, dialErrors: map[string]error{}, drainedAs: map[uint64]bool{},
 		lapses: lapses{},
 	}
@@ -173,69 +167,6 @@ func (n *Node) stopInstance(now clock.Time) {
 	n.links.Stats = link.Stats{}
 }
 
-// Do applies an event under the node's lock, and sends what comes of it.
-// It does nothing and returns false once the node has stopped.
-func (n *Node) Do(event func(now clock.Time)) bool { return n.do(event, false) }
-
-// DoBatched is Do for events that come in crowds, such as new requests. If the last one was only a
-// moment ago, what comes of this one waits for company, so that a crowd wakes each peer once and its
-// tokens go round together. A lone event never waits.
-func (n *Node) DoBatched(event func(now clock.Time)) bool {
-	n.line.join()
-	defer n.line.leave()
-	return n.do(event, true)
-}
-
-func (n *Node) do(event func(now clock.Time), batched bool) bool {
-	n.lock()
-	defer n.mu.Unlock()
-	if n.stopped {
-		return false
-	}
-	defer n.commitAudit()
-	now := clock.Now()
-	event(now)
-	if batched && now-n.batchedAt <= crowdGap {
-		n.links.Postpone()
-		n.resumeAt = min(n.resumeAt, now+crowdWait)
-		n.wakeBy(n.resumeAt)
-	} else {
-		n.flush(now)
-	}
-	if batched {
-		n.batchedAt = clock.Now() // a flush that took long must not make the next event seem alone
-	}
-	return true
-}
-
-func (n *Node) flush(now clock.Time) {
-	if now >= n.resumeAt {
-		n.links.Resume()
-		n.resumeAt = clock.Never
-	}
-	n.links.Tick(now)
-	n.court.Tick(now)
-	n.joinGuest(now)
-	n.machine.Tick(now)
-	n.links.Flush(now)
-	n.wakeBy(min(n.links.Deadline(), n.court.Deadline(), n.machine.Deadline(), n.resumeAt))
-}
-
-func (n *Node) wakeBy(deadline clock.Time) {
-	if deadline < n.wakeAt {
-		n.wakeAt = deadline
-		n.alarm.Set(deadline)
-	}
-}
-
-// Inspect runs a function that sends nothing under the node's lock, even after the node has stopped.
-func (n *Node) Inspect(look func(now clock.Time)) {
-	n.lock()
-	defer n.mu.Unlock()
-	look(clock.Now())
-	n.commitAudit()
-}
-
 func (n *Node) noteLeaving(now clock.Time) {
 	if n.config.Audit != nil {
 		n.config.Audit.Record(record.Event{Kind: record.Leaving, At: now})
@@ -245,12 +176,6 @@ func (n *Node) noteLeaving(now clock.Time) {
 func (n *Node) commitAudit() {
 	if n.config.Audit != nil {
 		n.config.Audit.Commit()
-	}
-}
-
-func (n *Node) keepTime() {
-	for n.alarm.Wait() {
-		n.Do(func(clock.Time) { n.wakeAt = clock.Never })
 	}
 }
 
@@ -306,32 +231,24 @@ func (n *Node) Context() context.Context { return n.ctx }
 
 // Stop ends the node at once, as a crash would. Only the first reason counts.
 func (n *Node) Stop(reason error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.stopped {
-		return
-	}
+	n.Inspect(func(now clock.Time) {
+		if !n.stopped {
+			n.halt(reason, now)
+		}
+	})
+}
+
+func (n *Node) halt(reason error, now clock.Time) {
 	n.stopped = true
 	n.alarm.Close()
-	n.noteLeaving(clock.Now())
-	n.stopInstance(clock.Now())
+	n.noteLeaving(now)
+	n.stopInstance(now)
 	if n.lease != nil {
 		n.lease.Abandon()
 	}
 	// Last, because this tells peers that the machine will start nothing more.
 	_ = n.listener.Close()
 	n.stop(reason)
-}
-
-// Until waits for a condition, which is checked under the lock. It reports false if ctx ended or
-// the node stopped first. It polls, so it is for rare things such as the end of a drain.
-func (n *Node) Until(ctx context.Context, condition func(now clock.Time) bool) bool {
-	for met := false; n.Do(func(now clock.Time) { met = condition(now) }); {
-		if met || !n.sleep(ctx, 10*time.Millisecond) {
-			return met
-		}
-	}
-	return false
 }
 
 func (n *Node) sleep(ctx context.Context, d time.Duration) bool {
