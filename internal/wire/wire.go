@@ -27,7 +27,7 @@ import (
 // its like. A change to these messages raises the revision, and leaves other users of links alone.
 const (
 	Protocol = link.Protocol + revision
-	revision = 1
+	revision = 2
 )
 
 // Message is one of the types in this package, by pointer.

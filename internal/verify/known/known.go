@@ -1,4 +1,4 @@
-// Package known marks the tests of open bugs, which the README lists.
+// Package known marks the tests of open bugs, which docs/known-issues.md lists.
 package known
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func Fails(t testing.TB, name string, verdict error) {
 	t.Helper()
 	if verdict == nil {
-		t.Errorf("the known issue %s no longer shows: make this a plain check, and update README.md", name)
+		t.Errorf("the known issue %s no longer shows: make this a plain check, and update docs/known-issues.md", name)
 		return
 	}
 	t.Logf("the known issue %s shows, as expected: %v", name, verdict)

@@ -42,12 +42,11 @@ func TestTheManualListsTheBugsThatTestsShow(t *testing.T) {
 		tested = append(tested, names(pattern, string(source))...)
 		return err
 	})
-	page, readErr := fs.ReadFile(project, "README.md")
+	page, readErr := fs.ReadFile(project, "docs/known-issues.md")
 	if err := errors.Join(err, readErr); err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(page), "\n## Known issues\n")
-	issues := names(listed, section)
+	issues := names(listed, string(page))
 	slices.Sort(issues)
 	slices.Sort(tested)
 	if !slices.Equal(issues, slices.Compact(tested)) {
