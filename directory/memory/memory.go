@@ -24,6 +24,9 @@ type Directory struct {
 	holders  map[string]*lease
 	watchers map[*watcher]struct{}
 	controls []byte
+
+	books       map[string]directory.StoredBook
+	bookVersion int64 // the last one given
 }
 
 // watcher is one call of Watch. Its queue has no limit: it grows only while apply is blocked.
@@ -43,6 +46,7 @@ func New(length time.Duration) *Directory {
 		epoch:    directory.Epoch{Incarnation: rand.Uint64()},
 		holders:  map[string]*lease{},
 		watchers: map[*watcher]struct{}{},
+		books:    map[string]directory.StoredBook{},
 	}
 }
 

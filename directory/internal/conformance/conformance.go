@@ -31,6 +31,7 @@ func Run(t *testing.T, dir directory.Directory, lease time.Duration) {
 		"a watch sees every move":             suite.watch,
 		"bad records are refused":             suite.badRecords,
 		"a stale swap of controls fails":      suite.swapControls,
+		"a stale swap of a book fails":        suite.swapBooks,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
