@@ -22,6 +22,7 @@ import (
 	"fernhollow.example/baton/internal/process"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/sys/wallclocks"
 	"fernhollow.example/baton/model"
 	"fernhollow.example/baton/transport"
 )
@@ -210,7 +211,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	g.cursors = cursor.Issuer{
 		Model: cursor.ModelOf(g.spec), Stages: g.spec.Stages, NamesBuild: g.spec.Settings == "",
 		Secret: slices.Clone(config.CursorSecret), AcceptedSecret: slices.Clone(config.AcceptedCursorSecret), SignedOnly: config.SignedResumesOnly,
-		Cluster: func() uint64 { return p.Node.Incarnation() },
+		Cluster: func() uint64 { return p.Node.Incarnation() }, Clocks: new(wallclocks.Set),
 	}
 	g.owner = steer.New(steer.Config{
 		Spec: g.spec, Permit: config.Permit, Standby: placement.Standby(config.Standby), MaxGenerations: config.MaxGenerations, NoZoneReserve: config.NoZoneReserve,
@@ -239,6 +240,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		g.Close()
 		return nil, err
 	}
+	go g.keepTradingClocks()
 	g.awaitStages(ctx)
 	g.started.Store(true)
 	go g.publishOpinions()

@@ -23,6 +23,7 @@ import (
 	"fernhollow.example/baton/internal/sys/cputime"
 	"fernhollow.example/baton/internal/sys/quickexit"
 	"fernhollow.example/baton/internal/sys/tuning"
+	"fernhollow.example/baton/internal/sys/wallclocks"
 	"fernhollow.example/baton/model"
 )
 
@@ -82,6 +83,7 @@ type Stage struct {
 	holder    *worker.Worker
 	store     *scratch.File // may be nil
 	readiness readiness.Probe
+	clocks    wallclocks.Set // the gateways', for when all of those have gone
 	// modelErr is set before process.done is closed.
 	modelErr error
 }
@@ -143,6 +145,10 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 		}
 		if question.Topic == control.Topic {
 			return json.Marshal(censusAnswer(p, info))
+		}
+		if question.Topic == wallclocks.Topic {
+			known, _, err := s.clocks.Answer(question.Argument, clock.Now())
+			return known, err
 		}
 		if question.Topic == process.TopicGiveWay {
 			p.GiveWay()

@@ -20,6 +20,7 @@ import (
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/stage/readiness"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/sys/wallclocks"
 	"fernhollow.example/baton/transport"
 )
 
@@ -196,6 +197,8 @@ func (g *Gateway) answer(question node.Question) ([]byte, error) {
 		return g.objectionTo(question.Argument)
 	case control.Topic:
 		return g.answerCensus(question.Argument)
+	case wallclocks.Topic:
+		return g.answerClocks(question.Argument)
 	case node.TopicStatus:
 		if g.config.OnStatus != nil {
 			return g.config.OnStatus()

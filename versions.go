@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/gateway/cursor"
@@ -98,7 +97,7 @@ var errHeldByOtherVersion = fmt.Errorf("%w for this resume: another version has 
 
 // holdsResults reports whether a stage of another version may still have steps that a resume here would run again.
 func (o *otherVersions) holdsResults(brought cursor.Receipt) bool {
-	if time.Since(brought.Issued) > cursor.Window {
+	if brought.Expired {
 		return false
 	}
 	for _, stage := range o.stages {

@@ -3,6 +3,7 @@ package openai
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -83,6 +84,16 @@ func TestLoneGatewayFinishesResumableStreams(t *testing.T) {
 	}
 }
 
+// withoutTime cuts the time out of a pulse's line, if that is the present.
+func withoutTime(line string) string {
+	for now, ago := time.Now().Unix(), int64(0); ago < 60; ago++ {
+		if before, after, found := strings.Cut(line, fmt.Sprint(`,"time":`, now-ago)); found {
+			return before + after
+		}
+	}
+	return "no present time in " + line
+}
+
 func TestPulseFollowsTheGateway(t *testing.T) {
 	c := newCluster(t).start(1)
 	f := c.front()
@@ -90,7 +101,7 @@ func TestPulseFollowsTheGateway(t *testing.T) {
 	awaitLine := func(want string) {
 		t.Helper()
 		want = strings.TrimSuffix(want, "}") + `,"model":"` + f.gateway.Spec().Name + `","version":"` + f.gateway.ModelVersion() + `"}`
-		await(t, want, func() bool { return lines.Scan() && lines.Text() == want })
+		await(t, want, func() bool { return lines.Scan() && withoutTime(lines.Text()) == want })
 	}
 	awaitLine(`{"ready":true,"serving":true,"draining":false,"live":0}`)
 	defer c.holdAt(2)()
@@ -108,7 +119,7 @@ func TestPulseIsSilentWhileTheGatewayIsStuck(t *testing.T) {
 	readings <- baton.Pulse{Live: 7}
 	_ = conn.SetReadDeadline(time.Now().Add(10 * pulseInterval))
 	want := `{"ready":false,"serving":false,"draining":false,"live":7,"model":"fake","version":"` + f.gateway.ModelVersion() + `"}`
-	if body, _ := io.ReadAll(f.answer(conn).Body); string(body) != want+"\n" {
+	if body, _ := io.ReadAll(f.answer(conn).Body); withoutTime(string(body)) != want+"\n" {
 		t.Errorf("one reading gave %q", body)
 	}
 }

@@ -103,7 +103,7 @@ func (p *pulses) latest() []byte {
 		if pulse.Share.Ranges != "" {
 			p.line = fmt.Appendf(p.line, `,"share_ranges":%s`, pulse.Share.Ranges)
 		}
-		p.line = append(p.line, "}\n"...)
+		p.line = fmt.Appendf(p.line, `,"time":%d}`+"\n", time.Now().Unix())
 		p.readAt = time.Now()
 	}
 	return p.line

@@ -17,16 +17,20 @@ const Header = "Baton-Ticket"
 // FirstHeader says, with any value, that no earlier try with the ticket can have started.
 const FirstHeader = "Baton-First-Try"
 
-const lifetime = 2 * time.Minute
+// Lifetime is how far a ticket's date may be from a gateway's wall clock, for the ticket to count.
+const Lifetime = 2 * time.Minute
 
 // New returns a ticket for a first try.
-func New() string { return fmt.Sprint(time.Now().Unix(), "-", rand.Uint64()) }
+func New() string { return NewAt(time.Now()) }
 
-// Time returns a ticket's Unix time, and whether the ticket counts now.
-func Time(text string) (seconds uint32, counts bool) {
+// NewAt is New by another clock.
+func NewAt(now time.Time) string { return fmt.Sprint(now.Unix(), "-", rand.Uint64()) }
+
+// Date returns the time of a ticket's first try, and false if the text is no ticket.
+func Date(text string) (time.Time, bool) {
 	stamp, _, _ := strings.Cut(text, "-")
 	parsed, err := strconv.ParseUint(stamp, 10, 32)
-	return uint32(parsed), err == nil && time.Since(time.Unix(int64(parsed), 0)).Abs() <= lifetime
+	return time.Unix(int64(parsed), 0), err == nil
 }
 
 // Mark stands for a ticket where anyone may read it.

@@ -105,7 +105,10 @@ type Receipt struct {
 	Tier   wire.Tier
 	// Replayed is how many of the tokens are on the bills of replays, and so not on the completion's own.
 	Replayed int
-	Issued   time.Time
+	// Issued is by the wall clock of the gateway that issued it.
+	Issued time.Time
+	// Expired means that it is too old to be privileged, by every gateway's clock.
+	Expired bool
 	// Signed means that it was issued with a secret that this gateway accepts, for the same MaxTokens.
 	Signed bool
 }

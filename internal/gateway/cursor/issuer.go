@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/sys/wallclocks"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
@@ -31,6 +33,13 @@ type Issuer struct {
 	SignedOnly             bool
 	// Cluster returns the directory's incarnation.
 	Cluster func() uint64
+	// Clocks are the other gateways' wall clocks. It may be nil.
+	Clocks *wallclocks.Set
+}
+
+// isRecent reports whether a date is within a span of the present, by this gateway's wall clock or another's.
+func (is *Issuer) isRecent(date time.Time, span time.Duration) bool {
+	return time.Since(date).Abs() <= span || is.Clocks != nil && is.Clocks.Near(date, span, clock.Now())
 }
 
 // Request is the part of a baton.Request that a cursor vouches for.
@@ -66,7 +75,8 @@ func (is *Issuer) Start(r *Request) (Place, Receipt, error) {
 	if err == nil && !brought.Signed && is.SignedOnly {
 		err = errors.New("the cursor was not signed by this cluster for this limit on tokens, so the resume cannot be billed")
 	}
-	if is.SignedOnly && brought.expired() {
+	brought.Expired = !is.isRecent(brought.Issued, brought.window())
+	if is.SignedOnly && brought.Expired {
 		c.issued = brought.Issued
 	}
 	return c, brought, err
@@ -118,7 +128,7 @@ func (is *Issuer) IssuedByOlderRelease(text, client string) bool {
 
 func (is *Issuer) hasRecentPass(text string, signed func(signer hash.Hash, raw []byte) bool) bool {
 	raw, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(raw) < headBytes || time.Since(issuedAt(raw)).Abs() > Window {
+	if err != nil || len(raw) < headBytes || !is.isRecent(issuedAt(raw), Window) {
 		return false
 	}
 	return slices.ContainsFunc(is.signers(), func(signer hash.Hash) bool { return signed(signer, raw) })

@@ -42,7 +42,7 @@ func (l *Ledger) IsReplay(place *Place, brought Receipt, now clock.Time) bool {
 	if !brought.Signed {
 		return place.ticketed && l.tries.at(place).starts >= maxResumesHere
 	}
-	return brought.expired() || int(place.Resumes)-place.Tokens > maxResumes || l.resumes.at(place).spent()
+	return brought.Expired || int(place.Resumes)-place.Tokens > maxResumes || l.resumes.at(place).spent()
 }
 
 // Add counts a privileged resume that was accepted.

@@ -15,15 +15,15 @@ import (
 
 // idFor returns the id of a new request at its place. It is false unless the request has a recent ticket.
 func (is *Issuer) idFor(r *Request, c *Place) (id ID, ok bool) {
-	seconds, counts := ticket.Time(r.Ticket)
-	if !counts {
+	date, ok := ticket.Date(r.Ticket)
+	if !ok || !is.isRecent(date, ticket.Lifetime) {
 		return id, false
 	}
 	// A client that could compute ids could search for two requests with one bill. The incarnation is
 	// random, and unlike the secret it is the same at all gateways while the cluster's key changes.
 	signer := hmac.New(sha256.New, binary.BigEndian.AppendUint64(nil, is.Cluster()))
 	_, _ = fmt.Fprintf(signer, "ticket %q %x %d", r.Ticket, c.digest, r.MaxTokens) // a hash cannot fail
-	return ID(signer.Sum(binary.BigEndian.AppendUint32(nil, seconds))), true
+	return ID(signer.Sum(binary.BigEndian.AppendUint32(nil, uint32(date.Unix())))), true
 }
 
 // Ticketed reports whether the id is that of a ticket.

@@ -22,5 +22,3 @@ func (r Receipt) window() time.Duration {
 	}
 	return Window
 }
-
-func (r Receipt) expired() bool { return time.Since(r.Issued).Abs() > r.window() }

@@ -300,9 +300,12 @@ func (s *search) note(g *gateway, err error) (final bool) {
 	return errors.Is(err, errAllSilent)
 }
 
-// someNeverHeard reports whether a gateway that does not answer may have any model.
+// someNeverHeard reports whether a gateway that does not answer may have any model. It may be starting, and so is
+// given the pool's patience. After that it is more likely an address where nothing listens, such as localhost's ::1.
 func (w *watch) someNeverHeard() bool {
-	return slices.ContainsFunc(w.gateways, func(g *gateway) bool { return g.serves.Model == "" && g.silent() && !g.retired })
+	return slices.ContainsFunc(w.gateways, func(g *gateway) bool {
+		return g.serves.Model == "" && g.silent() && !g.retired && w.clock-g.addedAt < w.config.Patience
+	})
 }
 
 func (w *watch) earnRetry() {

@@ -38,6 +38,8 @@ type beat struct {
 	Serving  bool `json:"serving"` // though perhaps full
 	Draining bool `json:"draining"`
 	Live     int  `json:"live"`
+	// Time is what the gateway's wall clock shows, in Unix seconds, or 0.
+	Time int64 `json:"time"`
 	// Waited is how many seconds the gateway has had the oldest request that it has yet to answer.
 	Waited int `json:"waited"`
 	// Waiting, unless it is nil, has those marks of such requests' tickets that leave Part when divided by Parts.
@@ -64,6 +66,8 @@ type gateway struct {
 	protocol       string    // of its links, if it says
 	serves         served    // kept while it is away, so that its model is unavailable and not unknown
 	share          liveShare // likewise
+	told, toldAt   time.Time // the last beat's time, and when it came
+	addedAt        time.Duration
 	counts         *Counts
 	othersAnswered time.Duration // how long some gateway that may have its model has been answering, with no break
 	others         int           // generations that it ran for other clients at the last beat
@@ -96,7 +100,7 @@ func (g *gateway) silent() bool { return g.state == down || g.state != pulseless
 // add starts listening to a gateway. The caller holds the lock.
 func (w *watch) add(t target, ip string) {
 	ctx, stop := context.WithCancel(w.ctx)
-	g := &gateway{target: t, ip: ip, seed: seedOf(t, ip), stop: stop, hangUpPulse: func(error) {}}
+	g := &gateway{target: t, ip: ip, seed: seedOf(t, ip), stop: stop, addedAt: w.clock, hangUpPulse: func(error) {}}
 	g.counts, g.connections = &Counts{}, map[*connection]struct{}{}
 	g.carrier = &carrier{base: t.base, sockets: cmp.Or(w.config.HTTPClient, t.newClient(ip)), logger: w.config.Logger}
 	if w.config.ShareConnections {
@@ -120,6 +124,9 @@ func (w *watch) learn(g *gateway, now state, b beat, cause error) {
 	}
 	if now == beating {
 		g.share = b.liveShare
+	}
+	if b.Time != 0 {
+		g.told, g.toldAt = time.Unix(b.Time, 0), time.Now()
 	}
 	if now != down {
 		g.quiet, w.everHeard = 0, true

@@ -291,3 +291,16 @@ func TestAModelMayBeThatOfAGatewayThatHasNeverAnswered(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAddressThatNeverAnswersHidesNoUnknownModelForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		only, nothing := serving("a", "1"), newFake()
+		only.refuse(http.StatusNotFound, CodeNoModel)
+		nothing.kill()
+		p := newPoolWith(t, direct(only, nothing), Config{Patience: 5 * time.Second})
+		time.Sleep(5 * time.Second)
+		if _, err := tryRoute(t, p, "misspelt", 0); classify(err) != noModel {
+			t.Errorf("got %v", err)
+		}
+	})
+}

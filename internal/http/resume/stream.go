@@ -93,10 +93,9 @@ type Stream struct {
 // Open returns once a gateway has accepted. The error is a [*Reply], [ErrUnreachable] or that of
 // ctx. Ending ctx cancels the generation.
 func (p *Pool) Open(ctx context.Context, generation Generation) (*Stream, error) {
-	s := &Stream{pool: p, watch: p.acquire(), ctx: ctx, generation: generation, ticket: generation.Header.Get(ticket.Header)}
-	if _, counts := ticket.Time(s.ticket); !counts {
-		s.ticket, s.ownTicket = ticket.New(), true
-	}
+	s := &Stream{pool: p, watch: p.acquire(), ctx: ctx, generation: generation}
+	s.watch.awaitFirstPulses(ctx)
+	s.ticket, s.ownTicket = s.watch.ticketFor(generation.Header.Get(ticket.Header))
 	s.cursor = []byte(generation.Header.Get(CursorHeader))
 	if !s.ownTicket {
 		s.endEarlierTry()
@@ -254,9 +253,6 @@ func (s *Stream) connect(lost *connection) error {
 	request.Header.Set(ticket.Header, s.ticket)
 	if s.ownTicket && lost == nil {
 		request.Header.Set(ticket.FirstHeader, "1")
-	}
-	if lost == nil {
-		s.watch.awaitFirstPulses(s.ctx)
 	}
 	if !s.watch.hasChoice(request.Model) { // a hand-off would lose the stream, unless its reader came back at once
 		request.Header.Set(StartHeader, "stay")
