@@ -44,8 +44,8 @@ func TestAClockThatIsSetIsKnownByBothTimes(t *testing.T) {
 
 func TestAFullSetKeepsTheLatest(t *testing.T) {
 	var s Set
-	for i := range time.Duration(2 * maxClocks) {
-		s.Note(noon.Add(i*time.Hour), i)
+	for i := range 2 * maxClocks {
+		s.Note(noon.Add(time.Duration(i)*time.Hour), time.Duration(i))
 	}
 	if len(s.clocks) != maxClocks || s.Near(noon, alike, time.Second) || !s.Near(noon.Add((2*maxClocks-1)*time.Hour), alike, time.Second) {
 		t.Errorf("it knows %s", s.Encode(time.Second))
