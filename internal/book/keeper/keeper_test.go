@@ -29,8 +29,8 @@ type gateway struct {
 	book book.Book
 }
 
-func newGateway(s *store, version string, seeds ...uint64) *gateway {
-	g := &gateway{Keeper: keeper.New(s, version, 1, slog.New(slog.DiscardHandler))}
+func newGateway(s *store, seeds ...uint64) *gateway {
+	g := &gateway{Keeper: keeper.New(s, "v", 1, slog.New(slog.DiscardHandler))}
 	for _, seed := range seeds {
 		g.book = g.book.Sign(map[uint64][]book.Signature{seed: {{Digest: 1}}})
 	}
@@ -54,7 +54,7 @@ func rounds(t *testing.T, gateways ...*gateway) {
 
 func TestGatewaysWriteOnlyWhatTheDirectoryLacks(t *testing.T) {
 	s := &store{Directory: memory.New(0)}
-	a, b, same, empty := newGateway(s, "v", 1), newGateway(s, "v", 2), newGateway(s, "v", 1, 2), newGateway(s, "v")
+	a, b, same, empty := newGateway(s, 1), newGateway(s, 2), newGateway(s, 1, 2), newGateway(s)
 	rounds(t, a, b, same, empty)
 	if s.writes != 2 || len(a.book.Pages) != 2 || len(empty.book.Pages) != 2 {
 		t.Errorf("after %d writes, the books are %+v and %+v", s.writes, a.book, empty.book)
@@ -63,10 +63,10 @@ func TestGatewaysWriteOnlyWhatTheDirectoryLacks(t *testing.T) {
 
 func TestAWipedDirectoryGetsItsBookBack(t *testing.T) {
 	s := &store{Directory: memory.New(0)}
-	old := newGateway(s, "v", 1)
-	rounds(t, newGateway(s, "v", 2), old)
+	old := newGateway(s, 1)
+	rounds(t, newGateway(s, 2), old)
 	s.Directory = memory.New(0)
-	later := newGateway(s, "v", 3)
+	later := newGateway(s, 3)
 	rounds(t, later, old)
 	if len(old.book.Pages) != 3 || len(later.book.Pages) != 3 {
 		t.Errorf("the books are %+v and %+v", old.book, later.book)
@@ -75,7 +75,7 @@ func TestAWipedDirectoryGetsItsBookBack(t *testing.T) {
 
 func TestNoGatewayPutsAClearedBookBack(t *testing.T) {
 	s := &store{Directory: memory.New(0)}
-	g := newGateway(s, "v", 1)
+	g := newGateway(s, 1)
 	for range 2 { // the second time, the command's clock is behind
 		rounds(t, g)
 		if err := keeper.Clear(t.Context(), s, "v", 0, time.Unix(0, 0)); err != nil {
@@ -94,7 +94,7 @@ func TestAnUnreadableBookIsLeftAlone(t *testing.T) {
 	if _, err := s.Directory.SwapBook(t.Context(), "v/0", 0, []byte("of a later release")); err != nil {
 		t.Fatal(err)
 	}
-	if rounds(t, newGateway(s, "v", 1)); s.writes > 0 {
+	if rounds(t, newGateway(s, 1)); s.writes > 0 {
 		t.Error("it was replaced")
 	}
 }
@@ -106,14 +106,14 @@ func TestTheOldestVersionsBooksMakeRoom(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	rounds(t, newGateway(s, "v", 1))
+	rounds(t, newGateway(s, 1))
 	if all, _ := s.Books(t.Context(), "", 0); len(all) != 1024 || all["6/0"].Version != 0 || all["7/0"].Version == 0 || all["v/0"].Version == 0 {
 		t.Errorf("%d books are left, or the wrong ones", len(all))
 	}
 }
 
 func TestAFolderKeepsEachClustersBooksApart(t *testing.T) {
-	folder, saved := t.TempDir(), newGateway(nil, "v", 1).book
+	folder, saved := t.TempDir(), newGateway(nil, 1).book
 	if err := keeper.NewFile(folder, "here", "v").Save([]book.Book{{}, saved}); err != nil {
 		t.Fatal(err)
 	}
