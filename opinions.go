@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"time"
 
 	"fernhollow.example/baton/directory"
@@ -18,32 +17,48 @@ const (
 	publishTimeout  = 2 * time.Second
 )
 
-// publishOpinions keeps the stages that the gateway cannot use in its directory record, until it
-// stops. `baton status` reads them there, so it needs to reach no node.
+// publishOpinions keeps the stages that the gateway cannot use in its note in the directory, and its cell in its
+// record, until it stops. `baton status` reads them there, so it needs to reach no node.
 func (g *Gateway) publishOpinions() {
-	running := g.process.Node.Context()
+	n := g.process.Node
 	var settler opinion.Settler
-	var published *roster.Opinions
-	var own, publishedOwn roster.Info
+	var noted note
+	var own, published roster.Info
 	for ticks := time.Tick(opinionInterval); ; {
 		select {
-		case <-running.Done():
+		case <-n.Context().Done():
 			return
 		case <-ticks:
 		}
 		views := g.ownerViews()
 		opinions, settled := settler.Look(views)
-		g.verdicts.Store(settler.Verdicts(views))
-		packed := roster.PackOpinions(opinions, g.spec.Stages)
-		g.process.Node.Inspect(func(clock.Time) { own.Cell, own.Deal = g.owner.Cell(), g.owner.Deal() })
-		if !settled || own == publishedOwn && reflect.DeepEqual(packed, published) {
+		if g.verdicts.Store(settler.Verdicts(views)); !settled {
 			continue
 		}
-		published, publishedOwn = packed, own
-		if err := g.publish(running, func(info *roster.Info) { info.Opinions, info.Cell, info.Deal = packed, own.Cell, own.Deal }); err != nil {
-			published = nil // the write may or may not have happened
+		if n.Inspect(func(clock.Time) { own.Cell, own.Deal = g.owner.Cell(), g.owner.Deal() }); own != published {
+			published = own
+			if g.publish(n.Context(), func(info *roster.Info) { info.Cell, info.Deal = own.Cell, own.Deal }) != nil {
+				published.Cell = -1 // the write may or may not have happened
+			}
+		}
+		if present := (note{n.Epoch(), string(roster.PackOpinions(opinions, g.spec.Stages).Encode())}); present != noted {
+			if noted = present; g.publishNote(present.text) != nil {
+				noted = note{}
+			}
 		}
 	}
+}
+
+// note is what the gateway has stored under one epoch.
+type note struct {
+	epoch directory.Epoch
+	text  string
+}
+
+func (g *Gateway) publishNote(text string) error {
+	ctx, cancel := context.WithTimeout(g.process.Node.Context(), publishTimeout)
+	defer cancel()
+	return g.process.Node.SetNote(ctx, []byte(text))
 }
 
 // publish changes the gateway's record in the directory.

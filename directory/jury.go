@@ -24,6 +24,8 @@ type Mark struct {
 	Key    uint64        `json:"key"`
 	Jurors []uint64      `json:"jurors"`
 	Lease  time.Duration `json:"lease"`
+	// Load is what the holder's last renewal reported.
+	Load int `json:"load,omitempty"`
 }
 
 // Acknowledgement says that no voucher of some jurors for a mark's key runs, or ever will.

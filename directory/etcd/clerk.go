@@ -28,7 +28,7 @@ func (d *Directory) mark(beat, record *mvccpb.KeyValue) (*pb.TxnRequest, error) 
 		return nil, err
 	}
 	key, name, last := string(beat.Key), string(record.Key), decodeBeat(beat.Value)
-	stored.Mark = &directory.Mark{ID: key + markedSuffix, Key: juryKey(key), Jurors: last.jurors, Lease: last.lease}
+	stored.Mark = &directory.Mark{ID: key + markedSuffix, Key: juryKey(key), Jurors: last.jurors, Lease: last.lease, Load: last.load}
 	return txn.If(txn.WrittenAt(key, beat.ModRevision), txn.WrittenAt(name, record.ModRevision)).
 		Then(txn.Delete(key), txn.Put(stored.Mark.ID, heartbeat{lease: jury.RideOut}.encode()), txn.Put(name, encode(stored))), nil
 }

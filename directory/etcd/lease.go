@@ -41,6 +41,9 @@ type lease struct {
 	written int64 // the record's last revision
 	// meta is what the directory has confirmed, and nextMeta what it was last sent.
 	meta, nextMeta atomic.Pointer[[]byte]
+
+	noteMu sync.Mutex
+	noted  int64 // the note's last revision
 }
 
 // hold is a lease's last heartbeat that is known to have been written, with its record's name and epoch.

@@ -243,7 +243,8 @@ func (d *Directory) endsOf(ctx context.Context, beats []*mvccpb.KeyValue) (*pb.T
 	return txn.If().Then(ends...), nil
 }
 
-// free deletes a name, with the heartbeats that start with a key.
+// free deletes a name and its note, with the heartbeats that start with a key.
 func (d *Directory) free(beat string) []txn.Op {
-	return []txn.Op{txn.DeleteAll(beat), txn.DeleteAll(d.keys.acks(beat)), txn.Delete(d.keys.name(d.keys.nameOfBeat(beat)))}
+	name := d.keys.nameOfBeat(beat)
+	return []txn.Op{txn.DeleteAll(beat), txn.DeleteAll(d.keys.acks(beat)), txn.Delete(d.keys.name(name)), txn.Delete(d.keys.note(name))}
 }

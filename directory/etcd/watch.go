@@ -163,8 +163,8 @@ func (w *watch) follow(ctx context.Context, member *endpoint, listing *pb.TxnRes
 	reached.Store(listing.Header.Revision)
 	go func() { cancel(w.probe(ctx, member, stream, listing, &reached, latency)) }()
 
-	for {
-		news, err := stream.Recv()
+	for arrived := readAhead(ctx, stream.Recv); ; {
+		news, err := arrived.next(ctx)
 		switch {
 		case err != nil:
 			return errors.Join(err, context.Cause(ctx))

@@ -49,3 +49,15 @@ func (n *Node) publishMeta(ctx context.Context) error {
 		written = meta
 	}
 }
+
+// SetNote replaces the note beside the node's record, if its directory keeps such notes. A new epoch has none.
+func (n *Node) SetNote(ctx context.Context, note []byte) error {
+	var lease directory.Lease
+	if n.Inspect(func(clock.Time) { lease = n.lease }); lease == nil {
+		return directory.ErrLost
+	}
+	if noter, ok := lease.(directory.Noter); ok {
+		return noter.SetNote(ctx, note)
+	}
+	return nil
+}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxOpinionBytes leaves a quarter of a record's 4 KiB for the rest of its Info.
+	// maxOpinionBytes is well within a note's 4 KiB.
 	maxOpinionBytes = 3000
 	maxReasons      = 5
 	maxReasonRunes  = 100
@@ -21,7 +21,7 @@ type Opinion struct {
 	State, Reason  string
 }
 
-// Opinions are all that a gateway has against stage processes, packed so that about 2,000 fit in its record.
+// Opinions are all that a gateway has against stage processes, packed so that about 2,000 fit in its note.
 type Opinions struct {
 	Groups []OpinionGroup `json:"groups,omitempty"`
 	// Omitted counts those that did not fit.
@@ -42,10 +42,25 @@ type OpinionGroup struct {
 func PackOpinions(opinions []Opinion, stages int) *Opinions {
 	for kept := len(opinions); ; kept = kept * 9 / 10 {
 		packed := &Opinions{Groups: groupOpinions(opinions[:kept], stages), Omitted: len(opinions) - kept}
-		if encoded, _ := json.Marshal(packed); len(encoded) <= maxOpinionBytes {
+		if len(packed.Encode()) <= maxOpinionBytes {
 			return packed
 		}
 	}
+}
+
+// Encode returns the opinions as a gateway's note.
+func (o *Opinions) Encode() []byte {
+	note, _ := json.Marshal(o) // plain fields cannot fail
+	return note
+}
+
+// OpinionsOf returns a gateway's opinions, or nil if it has yet to try every stage. Those of ea9b975e are in its record.
+func OpinionsOf(info Info, note []byte) *Opinions {
+	var noted Opinions
+	if json.Unmarshal(note, &noted) != nil {
+		return info.Opinions
+	}
+	return &noted
 }
 
 func groupOpinions(opinions []Opinion, stages int) (groups []OpinionGroup) {

@@ -28,6 +28,10 @@ type view struct {
 	cordoned  Places // may be nil
 	// vacated has the last holder that has left each name.
 	vacated map[string]link.Peer
+
+	// These are as of the last settleView: the gateway's name, and the listed holders' machines and names.
+	settledAs          string
+	hosts, publicNames map[string]bool
 }
 
 // listing is one stage process: the owner's promises to it, and the policy's opinion of it.
@@ -85,27 +89,49 @@ func peerOf(h *health.Holder) *owner.Peer {
 	return p
 }
 
-// Apply takes changes from the directory.
+// Apply takes changes from the directory. Most are of other cells, and cost only their entry in the layout.
 func (s *Gateway) Apply(changes []directory.Change, now clock.Time) {
+	v := &s.view
+	// The gateway's share depends on its name, and hearsay lasts until the watch has caught up.
+	concerned := v.settledAs != s.Name() || len(s.introductions.hearsay) > 0
 	for _, change := range changes {
 		s.introductions.noteViewed(change)
+		concerned = concerned || s.concerns(change.Name)
 		s.unlist(change.Name)
 		s.note(change, now)
+		concerned = concerned || s.concerns(change.Name)
 	}
 	rearranged := s.updateCells(now)
 	for _, change := range changes {
 		p := s.scope.Find(change.Name)
-		if p == nil || p.Info.Role != roster.Stage || s.view.knows(change.Name) {
+		if p == nil || p.Info.Role != roster.Stage || v.knows(change.Name) {
 			continue
 		}
-		if s.scope.wants(p) || s.view.byInstance[p.Record.Instance] != nil {
+		if s.scope.wants(p) || v.byInstance[p.Record.Instance] != nil {
 			s.listIfAlike(p.Record, p.Info, now)
+			concerned = true
 		}
 	}
 	if rearranged {
 		s.listWanted(now)
 	}
-	s.settleView(now)
+	if concerned || rearranged {
+		s.settleView(now)
+	}
+}
+
+// concerns reports whether settleView makes use of a name's present record. It counts all stages of a listed holder's machine.
+func (s *Gateway) concerns(name string) bool {
+	v, p := &s.view, s.scope.Find(name)
+	switch {
+	case v.byName[name] != nil || v.publicNames[roster.PublicName(name)]:
+		return true
+	case p == nil:
+		return false
+	case p.Info.Role == roster.Gateway:
+		return p.Record.Instance == s.links.Instance() // updateCells tells of the others
+	}
+	return v.hosts[p.Info.Host]
 }
 
 func (v *view) knows(name string) bool {
@@ -168,7 +194,8 @@ func (s *Gateway) hasLeft(l *listing, now clock.Time) bool {
 func (s *Gateway) settleView(now clock.Time) {
 	v := &s.view
 	s.listStrangers(now)
-	var holders []*health.Holder
+	holders := make([]*health.Holder, 0, len(v.listed))
+	v.settledAs, v.hosts, v.publicNames = s.Name(), map[string]bool{}, make(map[string]bool, len(v.listed))
 	v.listed = slices.DeleteFunc(v.listed, func(l *listing) bool {
 		l.chooseName()
 		l.Delisted = s.hasLeft(l, now)
@@ -182,10 +209,10 @@ func (s *Gateway) settleView(now clock.Time) {
 			for _, b := range l.peer.Bindings() {
 				s.noteChange(b.Generation())
 			}
-		} else {
-			holders = append(holders, &l.Holder)
+			return true
 		}
-		return l.Delisted
+		holders, v.hosts[l.Host], v.publicNames[roster.PublicName(l.Name)] = append(holders, &l.Holder), true, true
+		return false
 	})
 	s.markForeign()
 	s.health.Set(holders)

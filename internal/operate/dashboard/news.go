@@ -109,7 +109,7 @@ func (d *Dashboard) askAll(ctx context.Context) map[string]*condition {
 	return conditions
 }
 
-// keepInTouch follows the other gateways while nobody looks.
+// keepInTouch follows the other gateways while nobody looks. It costs a gateway the same in a fleet of any size, and the directory nothing.
 func (d *Dashboard) keepInTouch(ctx context.Context) {
 	go d.watchGateways(ctx)
 	round := 0
@@ -118,7 +118,6 @@ func (d *Dashboard) keepInTouch(ctx context.Context) {
 		if len(others) == 0 {
 			return
 		}
-		d.readGatewayLoads(ctx)
 		if round%gossipSeconds == 0 {
 			go d.ask(ctx, others[rand.IntN(len(others))], true)
 		}
@@ -164,12 +163,4 @@ func (d *Dashboard) call(ctx context.Context, other listing) (answers bool) {
 		}
 	})
 	return answers
-}
-
-// readGatewayLoads learns how many streams each gateway has, which is what its death would cost.
-func (d *Dashboard) readGatewayLoads(ctx context.Context) {
-	entries, _ := d.config.Node.Directory.List(ctx, roster.GatewayPrefix) // the last loads do until the next try
-	for _, entry := range entries {
-		d.view.update(entry.Record, func(listed *listing) { listed.Load = entry.Load })
-	}
 }

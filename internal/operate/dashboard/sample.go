@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -163,6 +164,9 @@ func (d *Dashboard) hasOpenPeer() bool {
 	gateway, controls := d.config.Gateway, d.controls()
 	own := gateway.Name()
 	return slices.ContainsFunc(gateway.View(), func(other directory.Record) bool {
+		if !strings.HasPrefix(other.Name, roster.GatewayPrefix) {
+			return false
+		}
 		info, _ := roster.Decode(other)
 		isOpen := !info.Draining && !controls.Cordoned(info.Host, info.Zone)
 		return info.Role == roster.Gateway && other.Name != own && info.ModelName == gateway.Spec().Name && isOpen

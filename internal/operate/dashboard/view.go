@@ -42,6 +42,9 @@ func (d *Dashboard) apply(changes []directory.Change) {
 	forgotten := map[string]bool{} // the directory's wipe says nothing of a process
 	for _, change := range changes {
 		listed := d.view.listings[change.Name]
+		if listed != nil && change.Mark != nil {
+			listed.Load = change.Mark.Load // the streams that a gateway's death has cut
+		}
 		isBack := listed != nil && listed.Instance == change.Instance && listed.Epoch.Incarnation != change.Epoch.Incarnation
 		forgotten[change.Name] = forgotten[change.Name] || change.Forgotten || isBack && !change.Gone
 	}

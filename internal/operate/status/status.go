@@ -98,11 +98,16 @@ func Read(ctx context.Context, source Source) (Report, error) {
 	defer cancel()
 	var members []etcd.MemberStatus
 	var membersErr error
-	var both sync.WaitGroup
-	both.Go(func() { members, membersErr = source.Members(asking) })
+	var all sync.WaitGroup
+	all.Go(func() { members, membersErr = source.Members(asking) })
+	var notes map[uint64][]byte
+	var notesErr error
+	if store, ok := source.(directory.NoteStore); ok {
+		all.Go(func() { notes, notesErr = store.Notes(asking) })
+	}
 	entries, err := source.List(asking, "")
-	both.Wait()
-	if err = cmp.Or(membersErr, err); err != nil {
+	all.Wait()
+	if err = cmp.Or(membersErr, err, notesErr); err != nil {
 		if ctx.Err() != nil {
 			return Report{}, context.Cause(ctx)
 		}
@@ -112,7 +117,7 @@ func Read(ctx context.Context, source Source) (Report, error) {
 		return withoutQuorum(members), err
 	}
 
-	report := Of(members, entries)
+	report := withNotes(members, entries, notes)
 	if store, ok := source.(directory.ControlStore); ok {
 		var controls control.Controls
 		controls, err = control.Read(ctx, store)
@@ -136,11 +141,15 @@ func withoutQuorum(members []etcd.MemberStatus) Report {
 
 // Of returns the report on a directory's members and entries.
 func Of(members []etcd.MemberStatus, entries []directory.Entry) Report {
+	return withNotes(members, entries, nil)
+}
+
+func withNotes(members []etcd.MemberStatus, entries []directory.Entry, notes map[uint64][]byte) Report {
 	var report Report
 	for _, member := range members {
 		report.addMember(member)
 	}
-	report.addHolders(entries)
+	report.addHolders(entries, notes)
 	report.Sort()
 	return report
 }
@@ -159,7 +168,7 @@ func (r *Report) addMember(member etcd.MemberStatus) {
 	r.Directories = append(r.Directories, row)
 }
 
-func (r *Report) addHolders(entries []directory.Entry) {
+func (r *Report) addHolders(entries []directory.Entry, notes map[uint64][]byte) {
 	var judges []judge
 	holders := make(map[string]uint64, len(entries))
 	for _, entry := range entries {
@@ -187,7 +196,7 @@ func (r *Report) addHolders(entries []directory.Entry) {
 		}
 		if info.Role == roster.Gateway {
 			row.Replica, row.Stage, row.Cell = 0, 0, info.Cell
-			if info.Opinions != nil && info.Opinions.Omitted > 0 {
+			if info.Opinions = roster.OpinionsOf(info, notes[entry.Instance]); info.Opinions != nil && info.Opinions.Omitted > 0 {
 				row.Reason = fmt.Sprintf("unable to use %d more stages than it can list", info.Opinions.Omitted)
 			}
 			r.Gateways, judges = append(r.Gateways, row), append(judges, newJudge(row.Name, info))
