@@ -37,11 +37,11 @@ type silence struct {
 	bystander   bool
 	wanted      bool // a poll waits for the budget
 	suspectedAt clock.Time
-	standsUntil clock.Time // see Retry
 	polledAt    clock.Time
 	dialedAt    clock.Time
 	bridgeAt    clock.Time // the earliest for the next try
 	polls       int
+	absence
 }
 
 // Closed takes the end of a holder's session.
@@ -128,6 +128,7 @@ func (h *Holder) inUse() bool { return h.HeardAt > 0 && !h.down }
 func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 	h.Revoke, h.likelyLost = false, false
 	if !h.judged() {
+		d.renewVerdict(h, now)
 		return
 	}
 	if !h.suspect {
@@ -149,7 +150,7 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 	}
 	h.Revoke, h.likelyLost = d.timedOut(h, now), d.likelyLost(h, now)
 	if h.Revoke {
-		h.noteRevoke(now)
+		d.noteRevoke(h, now)
 	}
 	if h.inquiry.suspect == h {
 		h.inquiry.concluded = h.inquiry.concluded || h.Revoke

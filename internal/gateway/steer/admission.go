@@ -216,9 +216,6 @@ func (s *Gateway) generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		request.Expected += request.Growth
 	}
 	s.visit(r.Earlier, now)
-	if r.Earlier.Generation != 0 {
-		s.health.Retry(now)
-	}
 	s.findWarm(&request, r.Earlier, r.Names.Chunks, now)
 	own.demand.expect(request.Expected, request.Expected-len(r.Prompt))
 	request.Contested = r.Contested || a.contested()

@@ -37,13 +37,18 @@ type stageQuestions struct {
 	last, sent uint64
 	due        bool   // some holder has not had them all
 	waited     bool   // some search did, at the last look
-	answered   uint64 // by all holders that have not been given up
+	answered   uint64 // by all holders but the absent ones
+	// laggards is how many holders have answered no further. Only the last one's answer needs a new count.
+	laggards int
 }
 
 func mayAnswer(h *health.Holder) bool { return !h.GivenUp() && !h.Link.Revoked() }
 
 // askAgain is for a holder whose session has ended.
 func (l *listing) askAgain() { l.asked = l.answered }
+
+// accountedFor is the last question that a holder has answered, or that a verdict has answered for it.
+func (l *listing) accountedFor() uint64 { return max(l.answered, l.excused) }
 
 // ask has a search's question put to each holder of a stage once, as soon as that may answer.
 func (s *Gateway) ask(pending *search, stage int) {
@@ -131,19 +136,24 @@ func (s *Gateway) countAnswers(stage int) {
 		return
 	}
 	before := q.answered
-	q.answered = q.sent
+	q.answered, q.laggards = q.sent, 0
 	for _, h := range s.fleet.Column(stage) {
 		l := listingOf(peerOf(h))
-		if h.GivenUp() {
+		if s.health.Absent(h) {
 			s.noteUnanswered(l)
 			l.excused = q.last
 			continue
 		}
-		if !h.Retried() {
+		if !h.Down() {
 			l.excused = 0
 		}
 		q.due = q.due || mayAnswer(h) && l.asked < q.list[len(q.list)-1].number
-		q.answered = min(q.answered, max(l.answered, l.excused))
+		switch through := l.accountedFor(); {
+		case through < q.answered:
+			q.answered, q.laggards = through, 1
+		case through == q.answered:
+			q.laggards++
+		}
 	}
 	if q.answered <= before {
 		return
@@ -163,7 +173,7 @@ func (s *Gateway) noteUnanswered(l *listing) {
 		return
 	}
 	for _, q := range s.questions.stages[l.Stage].list {
-		if pending := q.search; pending != nil && pending.scout == nil && !pending.missed && q.number > max(l.answered, l.excused) {
+		if pending := q.search; pending != nil && pending.scout == nil && !pending.missed && q.number > l.accountedFor() {
 			pending.again, pending.missed = true, true
 		}
 	}
@@ -180,7 +190,7 @@ func (s *Gateway) tendQuestions() {
 		q.waited = len(q.list) > 0
 		for _, h := range s.fleet.Column(stage) {
 			l := listingOf(peerOf(h))
-			h.Seek(q.waited && l.answered < l.asked && !h.GivenUp())
+			h.Seek(q.waited && (l.answered < l.asked || h.GivenUp()))
 		}
 		s.countAnswers(stage)
 	}
@@ -198,7 +208,13 @@ func (s *Gateway) takeLocated(p *owner.Peer, m *wire.Located, now clock.Time) {
 	for i := range m.Answers {
 		s.takeAnswer(p, &m.Answers[i], now)
 	}
-	l := listingOf(p)
+	l, q := listingOf(p), &s.questions.stages[p.Stage]
+	lagged := l.accountedFor() == q.answered
 	l.answered = max(l.answered, min(m.Number, l.asked))
-	s.countAnswers(p.Stage)
+	if lagged && l.accountedFor() > q.answered {
+		q.laggards--
+	}
+	if q.laggards <= 0 {
+		s.countAnswers(p.Stage)
+	}
 }

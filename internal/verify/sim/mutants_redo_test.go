@@ -38,6 +38,12 @@ var redoMutants = []policyMutant{
 	{"a search waits for the verdict", "TestAResumeWaitsForTheLinkThatComesBackLast", []patch{
 		{"gateway/health/sought.go", "h.Verdict == Gone", "h.Verdict >= Unreachable"},
 	}},
+	{"a verdict needs fresh witnesses", "TestAResumeFindsTheResultsOfAHolderThatHasReturned", []patch{
+		{"gateway/health/absence.go", " && d.judgedAt < h.standsUntil", ""},
+	}},
+	{"witnesses renew a verdict", "TestAResumeDoesNotWaitForHoldersThatWereGivenUp", []patch{
+		{"gateway/health/absence.go", "d.askAboutAbsent(r, now)", ""},
+	}},
 	{"a search has silence judged", "TestASearchForMovedStateHasASilentHolderJudged", []patch{
 		{"gateway/health/sought.go", "return h.sought || ", "return "},
 	}},
@@ -51,7 +57,7 @@ var redoMutants = []policyMutant{
 		{"gateway/steer/cutoff.go", "g.Resumes() || ", ""},
 	}},
 	{"every holder is waited for", "TestAResumeWaitsForAnHeirThatItsClientNeverHeardOf", []patch{
-		{"gateway/steer/questions.go", "if h.GivenUp() {", "if h.Verdict >= health.Suspect {"},
+		{"gateway/steer/questions.go", "if s.health.Absent(h) {", "if h.Verdict >= health.Suspect {"},
 	}},
 	{"a handover before a lease ends", "TestAStageHandsItsWorkOverBeforeItsLeaseRunsOut", []patch{
 		{"gateway/health/lapsing.go", "h.Report.Lapsing", "false"},

@@ -1,0 +1,107 @@
+package health
+
+import (
+	"slices"
+
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// This file says for how long resumes may go by a verdict. A holder that this gateway has given up may be back, and
+// working for another gateway, well before its link to this one is: TCP retries a dead connection ever more seldom.
+// A resume that passed it over would run its steps again.
+//
+// So a verdict stands for as long as a finding of witnesses is good for running work. While resumes keep coming,
+// witnesses are asked again before that time is up. Only a holder that they reach, or cannot be asked about, is
+// judged anew. See journal/verdicts-for-resumes.md.
+
+// standingPermits is how long a finding of witnesses is good for.
+const standingPermits = 3
+
+// absence is what is known of a holder since it was given up.
+type absence struct {
+	standsUntil clock.Time
+	recheck     *recheck // nil unless one is under way
+}
+
+// recheck asks whether some holders of one machine are still out of reach. It asks about two, since one may have exited alone.
+type recheck struct {
+	holders   []*Holder
+	openedAt  clock.Time
+	questions []*link.Question
+}
+
+// Absent reports whether a resume need not wait for a holder.
+func (d *Detector) Absent(h *Holder) bool {
+	return h.Verdict == Gone || h.GivenUp() && d.judgedAt < h.standsUntil
+}
+
+// Down reports whether the holder has lost its work or its link, and has not been heard since.
+func (h *Holder) Down() bool { return h.down }
+
+// noteRevoke takes a verdict on a silent holder. One that witnesses reach is not absent. But if resumes have just
+// waited for its verdict, that stands all the same, or a crowd of them would keep each other waiting.
+func (d *Detector) noteRevoke(h *Holder, now clock.Time) {
+	h.lapsed, h.recheck = false, nil
+	switch {
+	case h.sought:
+		h.standsUntil = now + cutTime
+	case h.inquiry.finding() != link.Reached:
+		h.standsUntil = now + standingPermits*d.config.Permit
+	}
+}
+
+func (d *Detector) needsRecheck(h *Holder, now clock.Time) bool {
+	return h.sought && h.GivenUp() && h.Verdict != Gone && h.recheck == nil && now+d.config.Permit >= h.standsUntil
+}
+
+// renewVerdict takes the next step in keeping a verdict fresh.
+func (d *Detector) renewVerdict(h *Holder, now clock.Time) {
+	if d.needsRecheck(h, now) {
+		d.openRecheck(h, now)
+	}
+	r := h.recheck
+	if r == nil {
+		return
+	}
+	unanswered := func(q *link.Question) bool { return q.Finding == link.Unanswered }
+	switch found := findingOf(r.questions); {
+	case found == link.Unreached && !slices.ContainsFunc(r.questions, unanswered):
+		h.recheck, h.standsUntil = nil, max(r.openedAt+standingPermits*d.config.Permit, now+d.config.Permit) // a late gateway must go on too
+	case found == link.Reached || now-r.openedAt > standingPermits*d.config.Permit:
+		h.recheck, h.lapsed, h.inquiry, h.domain.inquiry = nil, true, nil, nil
+	case r.questions == nil && d.inTouchSince(h, r.openedAt-d.config.Permit, now):
+		d.askAboutAbsent(r, now)
+	}
+}
+
+// openRecheck has one stand for a whole machine, unless that has just been heard.
+func (d *Detector) openRecheck(h *Holder, now clock.Time) {
+	r := &recheck{holders: []*Holder{h}, openedAt: now}
+	if now-h.domain.heardAt > d.config.Permit {
+		r.holders = slices.DeleteFunc(slices.Clone(h.domain.holders), func(other *Holder) bool { return !d.needsRecheck(other, now) })
+	}
+	for _, other := range r.holders {
+		other.recheck = r
+	}
+}
+
+// askAboutAbsent picks the witness that has been heard last, in another zone if it can.
+func (d *Detector) askAboutAbsent(r *recheck, now clock.Time) {
+	first := r.holders[0]
+	var witness *Holder
+	for _, m := range d.domains {
+		w := m.lastHeard
+		if w == nil || !w.direct() || w.down || !d.mayWitness(m, first) {
+			continue
+		}
+		if witness == nil || distance(w, first) > distance(witness, first) || distance(w, first) == distance(witness, first) && w.HeardAt > witness.HeardAt {
+			witness = w
+		}
+	}
+	for _, i := range d.config.Random.Perm(len(r.holders)) {
+		if s := r.holders[i].Link.Session(); s != nil && witness != nil && len(r.questions) < 2 {
+			r.questions = append(r.questions, witness.Link.Session().AskAbout(s, d.config.Permit/2+handshakeTime(s), now))
+		}
+	}
+}

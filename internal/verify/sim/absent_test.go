@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/record"
+)
+
+// These tests are about resumes at a gateway that has given some holders up.
+
+// The directory keeps the lost stages listed, so only the gateway's verdicts account for them.
+func TestAResumeDoesNotWaitForHoldersThatWereGivenUp(t *testing.T) {
+	t.Parallel()
+	for _, since := range []time.Duration{350 * time.Millisecond, time.Second, 4 * time.Second} {
+		s := newScript(t, replicas(6), twoGateways, standbys, ownMachines, slowSteps, func(s *setup) { s.lease = longLease })
+		first, second := s.liveGateways()[0], s.liveGateways()[1]
+		c := s.streamingVia(first, 800)
+		for range 24 {
+			s.streamingVia(second, 800)
+		}
+		lost := s.stagesWhere(func(p *process) bool { return p.info.Replica == (s.at(c, 0).info.Replica+1)%6 })
+		for _, p := range lost {
+			s.crash(p, betweenTurns, true, true)
+		}
+		s.runFor(since)
+		c.hangUp(0)
+		c.via = second
+		began := s.now
+		c.connect()
+		s.awaitTokens(c, 2)
+		limit := 2 * 3 * s.stepDelay // the two tokens
+		if since > 3*s.permit {
+			limit += s.permit // witnesses are asked again
+		}
+		measured(t, "%v after the loss, two tokens took %v", since, s.now-began)
+		s.expect(s.now-began < limit+20*time.Millisecond, "want under %v", limit)
+	}
+}
+
+// The holder was out of everybody's reach, so the verdict was right. But its link to this gateway comes back last.
+func TestAResumeFindsTheResultsOfAHolderThatHasReturned(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, twoGateways, replicas(3), oneStage, ownMachines, func(s *setup) { s.lease = longLease })
+	first, second := s.liveGateways()[0], s.liveGateways()[1]
+	returned := s.at(s.streamingVia(second, 800), 0)
+	healLast := s.part(second, []*process{returned})
+	s.after(time.Second, s.part(returned, slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { return p == returned })))
+	s.runFor(3 * time.Second)
+	c := s.streamingVia(first, 400)
+	for s.at(c, 0) != returned {
+		c = s.streamingVia(first, 400)
+	}
+	again, steps := s.stepsAgain(), s.count(record.Stepped, returned)
+	s.await("a step", func() bool { return s.count(record.Stepped, returned) > steps })
+	c.hangUp(0)
+	c.request.Seen = c.request.Seen[:len(c.request.Seen)-2]
+	c.via = second
+	c.connect()
+	s.after(time.Second, healLast)
+	s.awaitClients()
+	s.expect(c.err == nil && s.stepsAgain() == again, "measured: it ended with %v, and %d steps ran again", c.err, s.stepsAgain()-again)
+}
