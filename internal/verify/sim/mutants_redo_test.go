@@ -36,7 +36,7 @@ var redoMutants = []policyMutant{
 		{"gateway/steer/introductions.go", "s.unlist(hearsayName(stage))", ""},
 	}},
 	{"a search waits for the verdict", "TestAResumeWaitsForTheLinkThatComesBackLast", []patch{
-		{"gateway/health/sought.go", "h.Verdict == Gone", "h.Verdict >= Unreachable"},
+		{"gateway/health/absence.go", "h.Verdict == Gone", "h.Verdict >= Unreachable"},
 	}},
 	{"a verdict needs fresh witnesses", "TestAResumeFindsTheResultsOfAHolderThatHasReturned", []patch{
 		{"gateway/health/absence.go", " && d.judgedAt < h.standsUntil", ""},

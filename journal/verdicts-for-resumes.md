@@ -1,0 +1,24 @@
+# What a resume waits for
+
+## The problem
+
+A resume gets no token until each stage that may have its newest results has answered or been given up. Each resume also had the stages that were given up judged anew. After a zone's loss those are dead, and the second verdict took up to 2 s: with quicker first verdicts alone, `zone-with-proxies` stayed at 2.3 s, and with the second ones deleted it fell to 0.8 s.
+
+They were there for a reason. A stage that one gateway has given up may be back, and working for another gateway, seconds before its link to the first returns. With the second verdicts simply deleted, `TestAResumeJustAfterACutFromAStageRedoesNoStep` ran a step twice.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Verdicts stand until the stage is heard | No wait, but steps run twice. It is kept as the mutant "a verdict needs fresh witnesses" |
+| Judge anew, but only after some time | The wait comes back for whoever resumes after that time. It is the mutant "witnesses renew a verdict" |
+| Witnesses watch every stage that was given up, all the time | Argued only. No resume would wait, but a lost zone would be dialled four times a second by every gateway, for as long as the directory is down |
+| **Witnesses confirm a verdict while resumes need it** | Chosen |
+
+A verdict stands for three permits, which is how long a finding of witnesses is good for running work. While resumes wait, one witness is asked about two stages of each silent machine, a permit before that time is up. If it reaches either, or cannot be asked, those stages are judged anew as before.
+
+In the simulator, two tokens of a resume took 162 ms just after a machine's loss, which is no wait at all. One and four seconds after it they took 271 and 242 ms, for the witness.
+
+## Counting answers
+
+Each answer had all holders of its stage counted again, so a round of questions cost the square of the holders: 15.6 ms under the lock with 2,000 listed. The gateway now counts the holders that are furthest behind, and looks at all of them only when the last of those has answered.
