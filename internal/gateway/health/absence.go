@@ -31,10 +31,8 @@ type recheck struct {
 	questions []*link.Question
 }
 
-// Absent reports whether a resume need not wait for a holder.
-func (d *Detector) Absent(h *Holder) bool {
-	return h.Verdict == Gone || h.GivenUp() && d.judgedAt < h.standsUntil
-}
+// GivenUp reports whether the holder has gone, or has lost its work for its silence and not been heard since.
+func (h *Holder) GivenUp() bool { return h.Verdict == Gone || h.down && !h.lapsed }
 
 // Down reports whether the holder has lost its work or its link, and has not been heard since.
 func (h *Holder) Down() bool { return h.down }

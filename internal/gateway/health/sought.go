@@ -5,8 +5,10 @@ import "fernhollow.example/baton/endpoint/link"
 // This file says how long a resume waits for a holder that may have its state: until that would lose running work.
 // Anything less would let the gateway's own cut, or its own delay, run a healthy stage's steps again.
 
-// GivenUp reports whether the holder has gone, or has lost its work for its silence and not been heard since.
-func (h *Holder) GivenUp() bool { return h.Verdict == Gone || h.down && !h.lapsed }
+// Absent reports whether a resume need not wait for a holder.
+func (d *Detector) Absent(h *Holder) bool {
+	return h.Verdict == Gone || h.GivenUp() && d.judgedAt < h.standsUntil
+}
 
 // Seek takes whether a resume waits for the holder's answer. If one did at the last call too, the holder is polled.
 func (h *Holder) Seek(sought bool) {

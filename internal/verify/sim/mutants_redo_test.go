@@ -36,10 +36,10 @@ var redoMutants = []policyMutant{
 		{"gateway/steer/introductions.go", "s.unlist(hearsayName(stage))", ""},
 	}},
 	{"a search waits for the verdict", "TestAResumeWaitsForTheLinkThatComesBackLast", []patch{
-		{"gateway/health/absence.go", "h.Verdict == Gone", "h.Verdict >= Unreachable"},
+		{"gateway/health/sought.go", "h.Verdict == Gone", "h.Verdict >= Unreachable"},
 	}},
 	{"a verdict needs fresh witnesses", "TestAResumeFindsTheResultsOfAHolderThatHasReturned", []patch{
-		{"gateway/health/absence.go", " && d.judgedAt < h.standsUntil", ""},
+		{"gateway/health/sought.go", " && d.judgedAt < h.standsUntil", ""},
 	}},
 	{"witnesses renew a verdict", "TestAResumeDoesNotWaitForHoldersThatWereGivenUp", []patch{
 		{"gateway/health/absence.go", "d.askAboutAbsent(r, now)", ""},

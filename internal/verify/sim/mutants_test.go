@@ -129,7 +129,7 @@ var mutants = []struct {
 		{"gateway/owner/repair.go", "o.sealCopies(g.slots[stage].copies[1:], old, now)", "true"},
 	}},
 	{"patience of a search", audit.StepOnce, []patch{
-		{"gateway/health/absence.go", "h.Verdict == Gone", "h.Verdict >= Unreachable"},
+		{"gateway/health/sought.go", "h.Verdict == Gone", "h.Verdict >= Unreachable"},
 	}},
 	{"results for a resume", audit.StepOnce, []patch{
 		{"stage/holder/cache.go", "endedAt+wire.ResultsTime", "endedAt"},
