@@ -399,9 +399,9 @@ type Pulse struct {
 }
 
 // Pulse returns the gateway's present state. It needs the lock that every token needs, so it
-// does not return while the gateway is stuck. It waits in no line.
+// does not return while the gateway is stuck. It waits behind no requests.
 func (g *Gateway) Pulse() (pulse Pulse) {
-	g.process.Node.Glance(func(now clock.Time) {
+	g.process.Node.Inspect(func(now clock.Time) {
 		refusal := g.refusal(now)
 		pulse = Pulse{Ready: refusal == nil, Serving: refusal == nil || errors.Is(refusal, ErrOverloaded), Draining: g.closing(), Live: g.owner.Live()}
 		pulse.Share = g.share()

@@ -137,6 +137,3 @@ func (n *Node) keepTime() {
 		n.Do(rang)
 	}
 }
-
-// Glance is Inspect.
-func (n *Node) Glance(look func(now clock.Time)) { n.Inspect(look) }

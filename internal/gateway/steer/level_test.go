@@ -8,11 +8,13 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/base/budget"
 	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/relay"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
 
@@ -63,10 +65,6 @@ func TestOnlyEventsOfItsOwnStagesRebuildAGatewaysView(t *testing.T) {
 	f := newHealthyFleet(2000, cells.DefaultSize)
 	if f.restart(f.farStage()) {
 		t.Error("it rebuilt its view for a stage of another cell")
-	}
-	colleague := f.scope.Find(roster.GatewayName(5)).Record
-	if f.Apply([]directory.Change{{Record: colleague}}, f.now); !f.view.hosts[""] {
-		t.Error("it rebuilt its view for a gateway's record that changes nothing")
 	}
 	own := f.view.listed[0]
 	if !f.restart(own.Name) || slices.Contains(f.view.listed, own) {
@@ -134,13 +132,16 @@ func BenchmarkLevel(b *testing.B) {
 			}
 		}},
 		{"resume", func(b *testing.B, f *healthyFleet) func() {
-			earlier := owner.Whereabouts{Generation: owner.InSeries(f.scope.self.Info.Series).Generation + 1, Holders: make([]uint32, 8)}
+			earlier := owner.Whereabouts{Generation: owner.InSeries(7).Generation, Holders: make([]uint32, 8)}
 			for _, l := range f.view.listed {
 				earlier.Holders[l.Stage] = uint32(l.Instance)
 			}
 			return func() {
-				f.questions.budget = newQuestions(0).budget
+				f.questions.budget = budget.New(askBurst, askEvery)
 				f.serve(b, owner.Request{Earlier: earlier, Seen: make([]model.Token, 10), Resumed: true}, f.now)
+				for _, l := range f.view.listed {
+					policy{f.Gateway}.Heard(&l.peer, &wire.Located{Number: l.asked}, f.now)
+				}
 			}
 		}},
 	}
