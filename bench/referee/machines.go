@@ -6,22 +6,25 @@ import (
 	"fmt"
 	"referee/testbed"
 	"slices"
+	"time"
 )
 
 // machineShape spreads a cluster over machines, each a network namespace with cores of its own.
 type machineShape struct {
-	Count           int    `json:"count"`  // stage machines, which share the replicas equally
-	Cores           int    `json:"cores"`  // 0, with no gateway_cores either, lets all machines share all cores
-	Spares          int    `json:"spares"` // more stage machines, off until they join
-	Layout          string `json:"layout"` // packed: whole replicas, by --name; auto: by --stage
-	GatewayMachines int    `json:"gateway_machines"`
-	GatewayCores    int    `json:"gateway_cores"`
-	DirectoryCores  int    `json:"directory_cores"` // shared by the members' machines; 0 means 1
-	Mbit            int    `json:"mbit"`            // what a stage machine can send, and receive, each second; 0 is no limit
-	GatewayMbit     int    `json:"gateway_mbit"`    // the same for a gateway machine, whose clients share it with the stages
-	GatewayPackets  int    `json:"gateway_packets"` // and in packets; 0 is no limit
-	FreeGateways    int    `json:"free_gateways"`   // how many of the gateway machines have no such limits
-	Zones           int    `json:"zones"`           // the machines of each role are dealt round so many; 0 gives no --zone
+	Count           int     `json:"count"`  // stage machines, which share the replicas equally
+	Cores           int     `json:"cores"`  // 0, with no gateway_cores either, lets all machines share all cores
+	Spares          int     `json:"spares"` // more stage machines, off until they join
+	Layout          string  `json:"layout"` // packed: whole replicas, by --name; auto: by --stage
+	GatewayMachines int     `json:"gateway_machines"`
+	GatewayCores    int     `json:"gateway_cores"`
+	DirectoryCores  int     `json:"directory_cores"` // shared by the members' machines; 0 means 1
+	Mbit            int     `json:"mbit"`            // what a stage machine can send, and receive, each second; 0 is no limit
+	GatewayMbit     int     `json:"gateway_mbit"`    // the same for a gateway machine, whose clients share it with the stages
+	GatewayPackets  int     `json:"gateway_packets"` // and in packets; 0 is no limit
+	FreeGateways    int     `json:"free_gateways"`   // how many of the gateway machines have no such limits
+	DelayUS         int     `json:"delay_us"`        // added to all that a stage machine sends
+	LossPercent     float64 `json:"loss_percent"`    // of every machine's packets, all the time; it is no fault, and excuses nothing
+	Zones           int     `json:"zones"`           // the machines of each role are dealt round so many; 0 gives no --zone
 }
 
 func (m machineShape) zoneOf(one *machine) int { return one.Index % m.Zones }
@@ -49,8 +52,10 @@ func (c clusterShape) replicasPerMachine() int { return c.Replicas / c.Machines.
 func (c clusterShape) validateMachines() error {
 	switch m := c.Machines; {
 	case m == nil:
-	case min(m.Count, m.GatewayMachines) < 1 || min(m.Spares, m.Cores, m.GatewayCores, m.DirectoryCores, m.Mbit, m.FreeGateways, m.Zones) < 0:
+	case min(m.Count, m.GatewayMachines) < 1 || min(m.Spares, m.Cores, m.GatewayCores, m.DirectoryCores, m.Mbit, m.FreeGateways, m.DelayUS, m.Zones) < 0:
 		return errors.New("machines need a count and gateway_machines, and no negative number")
+	case m.LossPercent < 0 || m.LossPercent > 100:
+		return errors.New("loss_percent is from 0 to 100")
 	case m.sharesCores() != (m.GatewayCores == 0) || m.sharesCores() && m.DirectoryCores > 0:
 		return errors.New("give machines both cores and gateway_cores, or no cores at all")
 	case max(m.Count+m.Spares, m.GatewayMachines) > 250:
@@ -83,7 +88,7 @@ func (m machineShape) layOut(cores []int) (machines map[testbed.Role][]*machine,
 		add(testbed.Stage, take(m.Cores))
 	}
 	for _, stage := range machines[testbed.Stage] {
-		stage.Cable.Mbit = m.Mbit
+		stage.Cable = testbed.Cable{Mbit: m.Mbit, Delay: time.Duration(m.DelayUS) * time.Microsecond}
 	}
 	for range m.GatewayMachines {
 		add(testbed.Gateway, take(m.GatewayCores))

@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -58,6 +59,7 @@ type cut struct {
 	url          string
 	opened, lost time.Duration
 	clean        bool // the HTTP body ended as if it were complete
+	closed       bool // the gateway closed the connection in mid-body, as it does to hand a stream off
 }
 
 func (req *request) end(o outcome, format string, args ...any) {
@@ -136,7 +138,8 @@ func (d *driver) attempt(ctx context.Context, req *request, url string) {
 		go stream.watch(connection, hangUp)
 	}
 	if err := d.read(ctx, req, stream); req.outcome == running && ctx.Err() == nil {
-		req.cuts = append(req.cuts, cut{url, opened, d.clock(), err == nil})
+		closed := errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
+		req.cuts = append(req.cuts, cut{url: url, opened: opened, lost: d.clock(), clean: err == nil, closed: closed})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 )
 
 // A Cable limits what a machine can send, and receive, each second. The zero Cable has no limit.
@@ -11,6 +12,8 @@ type Cable struct {
 	Mbit int
 	// Packets limits small packets too, as a cloud's network card does. It needs Mbit.
 	Packets int
+	// Delay is added to all that the machine sends.
+	Delay time.Duration
 }
 
 // Validate says why the kernel could not make the cable.

@@ -97,6 +97,11 @@ func (n *Network) PlugIn(m *Machine) error {
 	}
 	m.namespace.Store(namespace)
 	port := fmt.Sprintf("link add %s up master switch type veth peer name eth0 address %s netns %d\n", m.Name(), m.hardwareAddress(), founder.Process.Pid)
+	if m.Cable.Delay > 0 {
+		if port, err = m.delayedPort(founder.Process.Pid); err != nil {
+			return err
+		}
+	}
 	if _, err := Tool(port, "ip", "-batch", "-"); err != nil {
 		return err
 	}
