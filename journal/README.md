@@ -150,6 +150,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Measuring Dynamo and Ray Serve](comparing-with-serving-systems.md)
 - [Calls, windows and copies at a real model's sizes](real-sizes.md)
 - [2,000 stages and 100,000 streams](full-size-run.md)
+- [Where the time goes at full size: release ea9b975e](where-the-time-goes-ea9b975e.md)
 - [Figures of earlier commits](earlier-figures.md)
 - [The goals, and what was measured](last-measurements.md)
 - [What the missed goals are made of](tracing-the-misses.md)

@@ -224,3 +224,20 @@ In 4184008's first run, 31 first tokens were later than promised.
 | Kill, ms | 100 | 72; 80; 87; 95 | 64; **121**; 79; **388** |
 | Freeze, ms | 750 | 222; 440; **1,184**; 203 | 378; 290; 388; 260 |
 | Drain or move, ms | 50 | **491; 327; 69; 195** | **51; 176**; 45; **71** |
+
+## 2,000 stages and 100,000 streams, with no proxies
+
+This is the third of three runs: 84e2a07b with 84 gateways, on 252 guests whose network is a tunnel that uses their cores. Of 626,000 requests none failed, and no checked token was wrong. One wait broke the 5 s promise.
+
+| Event | Goal, ms | Worst extra wait, ms | Refused |
+| --- | --: | --: | --: |
+| None | | 512 | 0 |
+| Five kills, drains or moves a second | 200 | **1,812** | **914** |
+| A machine loses power; most of its CPU | 400 | **1,837; 6,136** | **514; 734** |
+| A third of the stages' machines are cut off | 1,000 | **1,768** | **1,032** |
+| The directory loses its quorum; returns | No more than the calm | 316; 353 | 0 |
+| A machine freezes meanwhile | 400 | **1,344** | **61** |
+
+By time and count, the refusals match two gateways whose hosts withheld over half of their CPU.
+
+The earlier runs had two gateways to a machine, and no request failed in them either. In the first (efb7c4e8), the zone's loss cost **1,342** ms, and a bug that is now fixed made the directory's loss cost **1,844** ms and **2,632** refusals. The second (4f6cc067) was far worse from before any fault, with waits of up to **13,801** ms and **16,545** refusals. The probable but unproven cause is that hosts withheld 3 to 35% of its gateways' CPU (median 14%), against 1 to 2% on two machines sampled in the first. Needless moves at the directory's loss fell from 121,814 to about 5,500, and then to 212. `journal/full-size-run.md` has all three.
