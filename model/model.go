@@ -54,6 +54,10 @@ type Spec struct {
 	ActivationBytes int
 	// StateBytes is what a stage keeps per position, and what [State.Export] writes for one.
 	StateBytes int
+	// NoExport says that state cannot be exported by position, as when each position overwrites it.
+	// [State.Export] and [State.Import] are then never called. A lost or moved stage is always rebuilt, which
+	// is slow for a long context, and requests share no prefix. StateBytes still counts against memory.
+	NoExport bool
 	// MaxPositions bounds a generation's prompt and output together.
 	MaxPositions int
 	// Vocabulary is the number of token ids.
@@ -127,7 +131,7 @@ func (s Spec) OutBytes(stage int) int {
 // Before a stage takes requests, it warms its engine up with a few calls on made-up input, which
 // may take any time and may fail. Unless the model is [Spec.Inexact], more come between requests, for
 // at most 1% of the time at the engine's usual speed. A stage whose outputs or exported state then differ
-// from its peers' gets no work.
+// from its peers' gets no work. A stage does not start if the state that it exports gives other results.
 type Engine interface {
 	// NewState starts a generation with no positions.
 	NewState(sampling Sampling) State
@@ -178,7 +182,8 @@ type Limits struct {
 // State is what a stage keeps for one generation.
 type State interface {
 	// Export writes the state of count positions, starting at from, into dst.
-	// dst has Spec.StateBytes for each. If it cannot, it panics with an error.
+	// dst has Spec.StateBytes for each, which later positions must not change.
+	// If it cannot, it panics with an error.
 	Export(dst []byte, from, count int)
 	// Import appends count positions that Export wrote, perhaps in another process.
 	Import(src []byte, count int) error

@@ -109,6 +109,9 @@ func Fingerprint(spec model.Spec) string {
 	if len(spec.Fields) > 0 {
 		text = fmt.Appendf(text, " %q %q", slices.Sorted(slices.Values(spec.Fields)), slices.Sorted(slices.Values(spec.StateFields)))
 	}
+	if spec.NoExport {
+		text = append(text, " no export"...)
+	}
 	sum := sha256.Sum256(text)
 	return hex.EncodeToString(sum[:8])
 }

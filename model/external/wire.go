@@ -81,6 +81,7 @@ type description struct {
 	Settings             string        `json:"settings"`
 	ActivationBytes      int           `json:"activation_bytes"`
 	StateBytes           int           `json:"state_bytes"`
+	NoExport             bool          `json:"no_export"`
 	MaxPositions         int           `json:"max_positions"`
 	Vocabulary           int           `json:"vocabulary"`
 	EndOfText            []model.Token `json:"end_of_text"`
@@ -102,7 +103,7 @@ func (d description) interprets() bool { return len(d.Fields) > 0 || d.Parses }
 func (d description) spec(stages int) model.Spec {
 	return model.Spec{
 		Name: d.Name, Settings: d.Settings, Stages: stages,
-		ActivationBytes: d.ActivationBytes, StateBytes: d.StateBytes, MaxPositions: d.MaxPositions,
+		ActivationBytes: d.ActivationBytes, StateBytes: d.StateBytes, NoExport: d.NoExport, MaxPositions: d.MaxPositions,
 		Vocabulary: d.Vocabulary, EndOfText: d.EndOfText,
 		StateIgnoresSampling: d.StateIgnoresSampling, Inexact: d.Inexact, Fields: d.Fields, StateFields: d.StateFields,
 		LongestCall: time.Duration(d.LongestCall * float64(time.Second)),

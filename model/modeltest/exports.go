@@ -12,7 +12,7 @@ const compared = 8
 
 // checkExports compares exported bytes as a fleet does: after the same calls, on engines that have done different work.
 func (c checker) checkExports(stage int) error {
-	if c.spec.Inexact {
+	if c.spec.Inexact || c.spec.NoExport {
 		return nil
 	}
 	for i, sampling := range plainSamplings {

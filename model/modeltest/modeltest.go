@@ -32,8 +32,9 @@ func Run(t *testing.T, m model.Model) {
 }
 
 // Check runs a few generations through each stage one position at a time. It then demands the same
-// bytes when they are run again in chunks, in one batch, and from a copy of their state. The same calls
-// must export the same bytes too. An inexact model must instead keep three in four of its likeliest tokens.
+// bytes when they are run again in short and long chunks, in one batch, beside generations that close,
+// and from a copy of their state. The same calls must export the same bytes too.
+// An inexact model must instead keep three in four of its likeliest tokens.
 //
 // It also tries what the model declares: [model.Spec.StateIgnoresSampling], [model.Limits], a
 // [model.StepError] if a token outside the vocabulary brings one, a [model.Tokenizer], and those of
@@ -80,6 +81,9 @@ func Check(m model.Model) (err error) {
 		if err := c.checkLimits(stage); err != nil {
 			return fmt.Errorf("stage %d: %w", stage, err)
 		}
+	}
+	if err := c.checkLong(); err != nil {
+		return err
 	}
 	if err := c.checkTokenizer(); err != nil {
 		return fmt.Errorf("tokenizer: %w", err)
@@ -138,12 +142,16 @@ func (c checker) checkSchedule(plan schedule) error {
 			return err
 		}
 	}
+	return c.compare(got, plan.firstToken)
+}
+
+func (c checker) compare(got trace, firstToken int) (err error) {
 	if !c.spec.Inexact {
-		return c.compareExactly(got, plan.firstToken)
+		return c.compareExactly(got, firstToken)
 	}
 	for i, sampling := range c.samplings {
 		if sampling.Temperature == 0 && err == nil {
-			err = c.compareRoughly(got, i, plan.firstToken)
+			err = c.compareRoughly(got, i, firstToken)
 		}
 	}
 	return err

@@ -21,6 +21,7 @@ type schedule struct {
 	ahead      bool // it has gone further by then, and only its beginning moves
 	borrow     bool // until it first moves, a state has another generation's sampling
 	chat       bool // until it first moves, a state is in its prompt, and has a chat's fields
+	churn      bool // other generations start and close between its steps
 	filler     byte // what Out holds before a step, and In after it
 	prompt     int  // the length of the prompt, if it is more than 1
 	firstToken int  // the last stage's outputs before this position may be anything
@@ -33,6 +34,7 @@ func (c checker) schedules() []schedule {
 		{name: "given buffers with other contents", chunk: 1, filler: 0xa5},
 		{name: "run in chunks", chunk: 37},
 		{name: "batched with other generations", chunk: 3, together: true},
+		{name: "run beside generations that close", chunk: 2, together: true, churn: true},
 		{name: "exported and imported", chunk: 1, together: true, migrate: true},
 		{name: "exported after later positions", chunk: 1, migrate: true, ahead: true},
 		{name: "given a longer prompt", chunk: 7, prompt: half, firstToken: half - 1},
@@ -51,7 +53,7 @@ func (c checker) schedules() []schedule {
 			chunk: 1, migrate: true, chat: true, firstToken: c.length / 3,
 		})
 	}
-	return plans
+	return slices.DeleteFunc(plans, func(plan schedule) bool { return plan.migrate && c.spec.NoExport })
 }
 
 func (c checker) run(plan schedule) (trace, error) {
@@ -80,6 +82,8 @@ func (c checker) runStage(stage int, inputs [][]byte, plan schedule, notes [][]b
 		return nil, err
 	}
 	defer s.close()
+	var others passersBy
+	defer others.close()
 	outputs := make([][]byte, len(inputs))
 	positions := make([]int, len(inputs))
 	for round := 0; slices.Min(positions) < c.length; round++ {
@@ -92,6 +96,11 @@ func (c checker) runStage(stage int, inputs [][]byte, plan schedule, notes [][]b
 			}
 			c.model, c.peer = c.peer, c.model
 			if err := c.migrate(s, positions[0]); err != nil {
+				return nil, err
+			}
+		}
+		if plan.churn {
+			if err := others.turn(s, round, inputs[0]); err != nil {
 				return nil, err
 			}
 		}

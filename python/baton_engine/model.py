@@ -30,6 +30,11 @@ class Spec:
     """What one stage passes to the next, per position."""
     state_bytes: int
     """What State.export gives for one position, at every stage."""
+    no_export: bool = False
+    """State cannot be exported by position, so a lost stage is always rebuilt and no prefix is shared.
+
+    state_bytes still counts against a stage's memory.
+    """
     max_positions: int
     """The most that a prompt and its output may have together."""
     vocabulary: int
@@ -83,18 +88,21 @@ class Message:
     content: str
 
 
-class State(ABC):
-    """What a stage keeps for one generation, such as a key-value cache."""
+class State:
+    """What a stage keeps for one generation, such as a key-value cache.
 
-    @abstractmethod
+    It needs export and extend, unless the spec has no_export.
+    """
+
     def export(self, start: int, count: int) -> Buffer:
-        """Return Spec.state_bytes for each of count positions."""
+        """Return Spec.state_bytes for each of count positions, which later positions must not change."""
+        raise EngineLostError("the state has no method export, and the spec does not declare no_export")
 
-    @abstractmethod
     def extend(self, data: memoryview, count: int) -> None:
         """Append count positions that export gave, perhaps in another process."""
+        raise EngineLostError("the state has no method extend, and the spec does not declare no_export")
 
-    def close(self) -> None:  # noqa: B027 - most states need only the garbage collector
+    def close(self) -> None:
         """Free the state."""
 
 

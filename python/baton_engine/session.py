@@ -164,7 +164,7 @@ class Session:
         description = dataclasses.asdict(self.spec)
         description["notes"] = bool(self.spec.fields)
         description["parses"] = type(self.model).new_parser is not Model.new_parser
-        for name in ("fields", "state_fields", "longest_call", "token_names", "notes", "parses"):
+        for name in ("fields", "state_fields", "longest_call", "no_export", "token_names", "notes", "parses"):
             if not description[name]:
                 del description[name]  # an older baton refuses what it does not know
         return json.dumps(description).encode()

@@ -57,6 +57,9 @@ func (o *Owner) AddSpare(g *Generation, stage int, p *Peer, kind Spare, now cloc
 	if g.id == 0 || p.Stage != stage {
 		return
 	}
+	if kind.Copy && o.config.Spec.NoExport {
+		return
+	}
 	if len(slot.copies) == MaxCopies || g.CopyAt(p) != nil {
 		return
 	}
@@ -197,6 +200,9 @@ func (o *Owner) swapRoles(old *Binding, now clock.Time) {
 		default: // an earlier generation's, which nothing has been compared with
 			o.unbind(b, wire.Unbind{}, now)
 		}
+	}
+	if o.config.Spec.NoExport { // it could be sent no later positions
+		return
 	}
 	if !old.keepsState() || g.CopyAt(old.peer) != nil {
 		return

@@ -28,7 +28,7 @@ func NameRequest(r *Request, spec model.Spec, ownSeed bool) {
 		}
 	}
 	client := wire.Key{}.Next(fmt.Appendf(nil, "client %q", r.Client))
-	r.Names = Names{Request: client.Next(tokens[:len(r.Prompt)*model.TokenBytes]), shared: spec.StateIgnoresSampling || ownSeed}
+	r.Names = Names{Request: client.Next(tokens[:len(r.Prompt)*model.TokenBytes]), shared: (spec.StateIgnoresSampling || ownSeed) && !spec.NoExport}
 	if r.Sampling.Fields != "" {
 		r.Names.Request = r.Names.Request.Next([]byte(r.Sampling.Fields))
 	}

@@ -103,7 +103,7 @@ func (s *Gateway) needs(p *place, b *owner.Binding) bool {
 		return s.needsRebuild(p, b)
 	case p.holder.Verdict > health.Draining || b.Kept() && s.farBehind(p):
 		return true // the stage is about to leave, or may go back
-	case p.plan.transfers.Pins() && (b.Kept() || s.health.Stuck(h)):
+	case p.plan.pinned() && (b.Kept() || s.health.Stuck(h)):
 		return false // it would have the next engine export the state too
 	case b == s.destination(p):
 		return true

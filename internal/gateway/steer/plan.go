@@ -81,7 +81,7 @@ func (p *plan) isolated(stage int) bool {
 func (p *place) mayCopy() bool {
 	transfers := p.plan.transfers
 	repairing := !inPrompt(p.g) && transfers.Count(p.stage) > 0 && transfers.Length() == p.g.Length()
-	return !repairing && !transfers.Pins()
+	return !repairing && !p.plan.pinned()
 }
 
 // refusalLapses is long enough that a peer which stays full is not sent the same copy all the time.

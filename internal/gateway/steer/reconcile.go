@@ -85,7 +85,7 @@ func (s *Gateway) reconcileStage(p *place) {
 		s.tendBatch(p)
 	case s.findsRoom(p):
 		s.moveToRoom(p)
-	case (verdict == health.Slow || verdict == health.Draining) && (!p.holder.Leaving && s.needsNoCopy(p) || p.plan.transfers.Pins()):
+	case (verdict == health.Slow || verdict == health.Draining) && (!p.holder.Leaving && s.needsNoCopy(p) || p.plan.pinned()):
 		s.moveWithoutCopy(p)
 	case p.awaitsRebuild() && s.mayRebuildEarly(p) && !p.plan.isolated(p.stage):
 		s.raceRebuild(p)

@@ -25,9 +25,13 @@ type records struct {
 	// relapses bounds an engine that ends only some tokens after a bad position. Tokens clear none of them.
 	relapses  *blame.Record
 	failedAt  int        // its length when it last met a failure, or took a record over
+	noExport  bool       // as in model.Spec
 	failed    bool       // it has met one itself
 	doubtedAt clock.Time // see doubtInputs
 }
+
+// pinned reports whether the generation's state must stay in its engines, so that it moves only by rebuilds.
+func (p *records) pinned() bool { return p.noExport || p.transfers.Pins() }
 
 func (p *records) subject(transfers bool) wire.Subject {
 	return wire.Subject{Request: p.request, Seed: p.seed, Sampled: true, Transfers: transfers}
@@ -35,7 +39,7 @@ func (p *records) subject(transfers bool) wire.Subject {
 
 // findRecords returns what is known of a request, and an error if it may not run.
 func (s *Gateway) findRecords(r *owner.Request, now clock.Time) (records, error) {
-	p := records{request: r.Names.Request, seed: r.Sampling.Seed, tag: r.Tag[0], failedAt: len(r.Prompt) + len(r.Seen)}
+	p := records{request: r.Names.Request, seed: r.Sampling.Seed, tag: r.Tag[0], failedAt: len(r.Prompt) + len(r.Seen), noExport: s.config.Spec.NoExport}
 	accepted := r.Resumed || r.Earlier.Generation != 0 || len(r.Seen) > 0
 	p.record, p.transfers = s.ledger.Find(p.subject(false), now), s.ledger.Find(p.subject(true), now)
 	if len(r.Seen) <= 1 {

@@ -120,6 +120,9 @@ type round struct {
 
 // New returns a gateway, which does nothing until Start.
 func New(config Config) *Gateway {
+	if config.Spec.NoExport {
+		config.Standby = placement.Never
+	}
 	s := &Gateway{
 		config: config, fingerprint: roster.Fingerprint(config.Spec), fleet: placement.NewFleet(config.Spec, config.Random),
 		health: health.New(health.Config{

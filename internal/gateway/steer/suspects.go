@@ -24,7 +24,7 @@ func inPrompt(g *owner.Generation) bool { return g.Length() == planOf(g).prompt 
 func (s policy) Isolation(g *owner.Generation, stage int) wire.Isolation {
 	p := planOf(g)
 	s.passFailures(g)
-	isolation := wire.Isolation{Transfers: p.transfers.Count(stage) > 1, Pinned: p.transfers.Pins()}
+	isolation := wire.Isolation{Transfers: p.transfers.Count(stage) > 1, Pinned: p.pinned()}
 	failures := p.record.Count(stage)
 	if failures == 0 {
 		return isolation

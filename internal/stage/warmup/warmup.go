@@ -56,11 +56,14 @@ func (r *rehearsal) warmUp() error {
 	if _, err := r.run(length, original); err != nil {
 		return err
 	}
-	duplicate := r.newGeneration(length, seed)
-	if err := duplicate.State.Import(r.export(original), length); err != nil {
-		return err
+	duplicate := original
+	if !r.spec.NoExport {
+		duplicate = r.newGeneration(length, seed)
+		if err := duplicate.State.Import(r.export(original), length); err != nil {
+			return err
+		}
+		duplicate.Position = length
 	}
-	duplicate.Position = length
 	batch := []*model.Step{duplicate, first}
 	_, err := r.run(1, batch[:min(len(batch), r.limits.Steps, r.limits.Positions)]...)
 	return err
@@ -148,6 +151,9 @@ func (r *rehearsal) inputs(count int) []byte {
 }
 
 func (r *rehearsal) export(generation *model.Step) []byte {
+	if r.spec.NoExport {
+		return nil
+	}
 	state := make([]byte, generation.Position*r.spec.StateBytes)
 	generation.State.Export(state, 0, generation.Position)
 	return state

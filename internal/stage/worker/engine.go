@@ -81,12 +81,24 @@ func prepare(order Order, lost func(cause error)) (prepared Prepared, err error)
 	case err != nil: // the input was made up, so only real requests can show that the engine is broken
 		order.Logger.Warn("the engine failed its warm-up, so its first requests may be slow", "error", err)
 	}
-	if spec.Inexact && spec.Settings != "" { // with no Settings, only a sample can tell its weights apart
-		return prepared, nil
+	if !spec.Inexact || spec.Settings == "" { // with no Settings, only a sample can tell its weights apart
+		prepared.Sample = warmup.TakeSample(prepared.Engine, spec, stage)
+		if prepared.Sample.Answer == 0 && !spec.Inexact {
+			order.Logger.Warn("the engine fails on made-up input or does not repeat its answer, so it gets no work beside a peer that does")
+		}
 	}
-	prepared.Sample = warmup.TakeSample(prepared.Engine, spec, stage)
-	if prepared.Sample.Answer == 0 && !spec.Inexact {
-		order.Logger.Warn("the engine fails on made-up input or does not repeat its answer, so it gets no work beside a peer that does")
+	return prepared, checkMoves(order, prepared)
+}
+
+// checkMoves refuses an engine whose standbys and cached prefixes would give wrong tokens. One that only fails
+// in them may serve, since a request whose state cannot be moved is rebuilt.
+func checkMoves(order Order, prepared Prepared) error {
+	err := warmup.CheckMoves(prepared.Engine, order.Spec, order.Stage, prepared.Sample != nil && prepared.Sample.IgnoresSeed)
+	if errors.Is(err, warmup.ErrStateDiffers) || errors.Is(err, model.ErrEngineLost) {
+		return fmt.Errorf("check stage %d: %w", order.Stage, err)
 	}
-	return prepared, nil
+	if err != nil {
+		order.Logger.Warn("the engine fails on made-up input, so it is not known whether its exported state gives the same results", "error", err)
+	}
+	return nil
 }

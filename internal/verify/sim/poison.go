@@ -127,6 +127,9 @@ func (e *engine) poisonAt(task task, position int, word, seed uint32) *poison {
 // transfer meets any poison among some positions that a state exports or imports.
 func (s *state) transfer(task task, from, count int) error {
 	e := s.engine
+	if w := e.process.world; w.noExport {
+		w.problem("%v moved a state, though its model has no export", e.process)
+	}
 	for position := from; position < from+count && len(e.process.world.poisons) > 0 && !e.job.hangs && !e.job.exits; position++ {
 		if bad := e.poisonAt(task, position, s.words[position], s.seed); bad != nil {
 			return e.succumb(bad.effect)

@@ -62,6 +62,7 @@ type setup struct {
 	oneFault             bool // at one stage, which has a peer
 	inexact              bool // the model admits to that
 	stateIgnoresSampling bool
+	noExport             bool
 	// notes gives most requests fields, for which the last stage returns a note with each token.
 	notes  bool
 	device device // of every engine, at its start
@@ -138,7 +139,7 @@ func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
 			Name: "m", Stages: s.stages, MaxPositions: cmp.Or(s.maxPositions, 1<<12), Vocabulary: vocabulary,
 			ActivationBytes: max(s.activationBytes, wordBytes) + s.padding, StateBytes: max(s.stateBytes, wordBytes) + s.padding,
 			StepDelay: s.stepDelay, LongestCall: s.longestCall,
-			EndOfText: s.endOfText, StateIgnoresSampling: s.stateIgnoresSampling, Inexact: s.inexact,
+			EndOfText: s.endOfText, StateIgnoresSampling: s.stateIgnoresSampling, Inexact: s.inexact, NoExport: s.noExport,
 		},
 	}
 	w.directory = registry{world: w, incarnation: 1, leases: map[string]*lease{}, granted: map[string][]*lease{}}
