@@ -56,6 +56,7 @@ type line struct {
 	mu      sync.Mutex
 	waiting [queues]fifo.Queue[*waiter]
 	taken   bool // a turn is under way
+	takenAt clock.Time
 
 	// Only the goroutine that has the turn uses these.
 	due    [queues]int // how many waited when the turn began
@@ -80,11 +81,21 @@ func (l *line) await(w *waiter) bool {
 	if w.done {
 		return false
 	}
-	l.taken = true
+	l.taken, l.takenAt = true, clock.Now()
 	for q := range queues {
 		l.due[q] = l.waiting[q].Len()
 	}
 	return true
+}
+
+// heldFor is how long the present turn has lasted, or 0.
+func (l *line) heldFor() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.taken {
+		return 0
+	}
+	return clock.Now() - l.takenAt
 }
 
 // serve applies a queue's events for one slice.

@@ -1,13 +1,11 @@
 package node
 
 import (
-	"errors"
 	"io"
 	"sync"
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/memory"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/transport"
@@ -128,17 +126,37 @@ func TestEventsThatWaitShareATick(t *testing.T) {
 	})
 }
 
-func TestALeaseIsRenewedWhileTheLockIsHeld(t *testing.T) {
+func TestALeaseIsRenewedDuringALongTurn(t *testing.T) {
 	t.Parallel()
-	const length = time.Second
-	dir := memory.New(length)
-	n := start(t, dir, nil)
+	n := start(t, memory.New(time.Minute), nil)
 	must(t, n.Claim(t.Context(), "busy"))
-	defer holdLock(n)()
-	time.Sleep(2 * length)
-	if _, err := dir.Lookup(t.Context(), "busy"); errors.Is(err, directory.ErrNotFound) {
-		t.Error("the name was lost")
-	}
+	n.Inspect(func(clock.Time) {
+		since, last := time.Now(), n.lease.Remaining()
+		for renewals := 0; renewals < 2; time.Sleep(time.Millisecond) { // the first may have been under way
+			left := n.lease.Remaining()
+			if left > last {
+				renewals++
+			}
+			if last = left; time.Since(since) > 10*time.Second {
+				t.Errorf("%d renewals came", renewals)
+				return
+			}
+		}
+	})
+}
+
+func TestAStuckNodesLeaseRunsOut(t *testing.T) {
+	t.Parallel()
+	n := start(t, memory.New(testLease), nil)
+	must(t, n.Claim(t.Context(), "stuck"))
+	n.Inspect(func(clock.Time) {
+		for since := time.Now(); n.lease.Remaining() > 0; time.Sleep(time.Millisecond) {
+			if time.Since(since) > 10*time.Second {
+				t.Error("its lease is still being renewed")
+				return
+			}
+		}
+	})
 }
 
 func TestAStoppedNodeTakesOnlyLooks(t *testing.T) {

@@ -77,7 +77,7 @@ func (n *Node) tryClaim(ctx context.Context, name string, leaves func(present st
 		}
 		return directory.ErrHeld // by this claim, until just now
 	}
-	lease.ReportLoad(func() int { return int(n.load.Load()) })
+	lease.ReportLoad(func() int { return n.loadFor(lease) })
 	go n.follow(lease)
 	if old != nil {
 		go n.giveUp(old)
@@ -89,6 +89,15 @@ func (n *Node) tryClaim(ctx context.Context, name string, leaves func(present st
 		}
 	}
 	return nil
+}
+
+// loadFor is called by each renewal of a lease, which need not wait for the lock. But a node that
+// is stuck in one turn holds its renewals up, or it would keep its name from a successor for ever.
+func (n *Node) loadFor(lease directory.Lease) int {
+	if n.line.heldFor() > lease.Remaining()/2 {
+		n.Inspect(func(clock.Time) {})
+	}
+	return int(n.load.Load())
 }
 
 func (n *Node) noteClaim(granted directory.Record, askedAt, now clock.Time) {
