@@ -85,11 +85,12 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record, keptF
 	}
 	claim := txn.If(txn.Missing(name), isForUs).Then(txn.Delete(kept),
 		txn.Put(name, encodeRecord(record, era.Numbering, token, d.lease)), txn.Put(beat, heartbeat{lease: d.lease, jurors: first.Jurors}.encode()))
+	claim.Success = append(claim.Success, leaveLine(ctx)...)
 	if record.Extensible && !jury.IsGuestIn(record.Name, era.Incarnation) {
 		claim.Compare = append(claim.Compare, txn.Missing(d.keys.closed()), txn.Missing(d.keys.doubt()))
 	}
 	sent := clock.Now()
-	reply, err := d.write(ctx, era, txn.Else(claim, txn.GetAll(d.keys.beat(record.Name, "")), txn.Get(name), txn.Get(d.keys.doubt()), txn.Get(kept)))
+	reply, err := d.writeInBatch(ctx, era, txn.Else(claim, txn.GetAll(d.keys.beat(record.Name, "")), txn.Get(name), txn.Get(d.keys.doubt()), txn.Get(kept)))
 	if errors.Is(err, errEraOver) {
 		// A try may have got through before a restart. Its record would be in the way of the next claim.
 		undo := txn.Else(txn.If(txn.Missing(beat)).Then(), txn.Delete(beat), txn.Delete(name))

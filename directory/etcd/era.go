@@ -24,6 +24,9 @@ var ErrFormat = errors.New("the directory's stored format is unknown")
 
 var errEraOver = errors.New("the directory has been wiped, or has resumed from its disks")
 
+// quietLookEvery is how often a client that waits out a quiet time looks whether that has ended.
+const quietLookEvery = 500 * time.Millisecond
+
 // era is one value of the format key, as this client knows it. An incarnation has one more with each lift.
 type era struct {
 	format.Numbering
@@ -119,10 +122,12 @@ func (d *Directory) enterOpen(ctx context.Context) (*era, error) {
 			wait := quietTime(quiet)
 			waiting, end = present, clock.Now()+wait+wait/clock.MaxDrift+rand.N(patience/2)
 		}
-		for clock.Now() < end { // Go's timers may run fast, so the leases' own clock has the last word
-			if !sleep(ctx, end-clock.Now()) {
+		// Go's timers may run fast, so the leases' own clock has the last word. Whoever came earlier may end the wait.
+		if left := end - clock.Now(); left > 0 {
+			if !sleep(ctx, min(left, jitter(quietLookEvery))) {
 				return nil, ctx.Err()
 			}
+			continue
 		}
 		open := txn.If(d.during(era), txn.WrittenAt(d.keys.quiet(), quiet.ModRevision)).Then(txn.Delete(d.keys.quiet()))
 		if _, err := d.pool.txn(ctx, open); err != nil {
@@ -189,9 +194,20 @@ func (d *Directory) endOldCopy(ctx context.Context, present *era, revision, seen
 // It does not nest the transaction, since etcd before 3.6 takes nested writes even when it is full.
 // A reaper would then see a working store, and end the leases that nobody can renew.
 func (d *Directory) write(ctx context.Context, era *era, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return d.writeBy(ctx, d.pool.txn, era, request)
+}
+
+// writeInBatch is write for what a whole fleet may do at once. See [relay.InBatch].
+func (d *Directory) writeInBatch(ctx context.Context, era *era, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return d.writeBy(ctx, d.pool.txnInBatch, era, request)
+}
+
+func (d *Directory) writeBy(
+	ctx context.Context, send func(context.Context, *pb.TxnRequest) (*pb.TxnResponse, error), era *era, request *pb.TxnRequest,
+) (*pb.TxnResponse, error) {
 	floor := era.revision.Load()
 	guarded := txn.If(append([]*pb.Compare{d.during(era)}, request.Compare...)...).Then(request.Success...)
-	reply, err := d.pool.txn(ctx, txn.Else(guarded, append(slices.Clone(request.Failure), txn.Get(d.keys.format()))...))
+	reply, err := send(ctx, txn.Else(guarded, append(slices.Clone(request.Failure), txn.Get(d.keys.format()))...))
 	if err != nil {
 		return nil, err
 	}

@@ -162,6 +162,10 @@ func (p *pool) txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse
 	})
 }
 
+func (p *pool) txnInBatch(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return p.txn(relay.InBatch(ctx), request)
+}
+
 // connect reports whether the preferred member has a connection for calls within some time. The dial goes on after that.
 func (p *pool) connect(ctx context.Context, wait time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, wait)

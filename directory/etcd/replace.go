@@ -51,7 +51,7 @@ func (r *replacement) aimAt(name string) {
 // step swaps the heartbeats. If the old one is gone, it acts on what the directory has in its place.
 func (r *replacement) step(ctx context.Context) error {
 	swap := txn.If(txn.CreatedAt(r.old.beat, r.old.created)).Then(txn.Delete(r.old.beat), txn.Put(r.next.beat, r.value))
-	reply, err := r.dir.pool.txn(ctx, txn.Else(swap, txn.Get(r.dir.keys.name(r.next.name)), txn.GetAll(r.firstBeat(r.next.name))))
+	reply, err := r.dir.pool.txnInBatch(ctx, txn.Else(swap, txn.Get(r.dir.keys.name(r.next.name)), txn.GetAll(r.firstBeat(r.next.name))))
 	if err != nil {
 		return err
 	}
@@ -111,7 +111,7 @@ func (r *replacement) claimAgain(ctx context.Context) error {
 	}
 	record, key := r.claimed, r.dir.keys.name(r.next.name)
 	record.Meta = *r.nextMeta.Load()
-	_, err = r.dir.write(ctx, era, txn.If(txn.Missing(key)).Then(
+	_, err = r.dir.writeInBatch(ctx, era, txn.If(txn.Missing(key)).Then(
 		txn.Put(key, encodeRecord(record, era.Numbering, r.token, r.dir.lease)), txn.Put(r.next.beat, r.value)))
 	return err
 }

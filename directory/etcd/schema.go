@@ -26,6 +26,7 @@ import (
 //	closed-all        the same, under the default prefix; a directory that begins meanwhile, under any prefix, is closed
 //	closed-doubt      a quiet.Doubt; exists while members that have resumed from their disks wait for the jurors
 //	closed-kept/NAME  as a heartbeat, with a client's id for its load; the free name is kept for that client
+//	closed-line/LINE#TOKEN  as a heartbeat; a process's place in the line for a free name
 //	roll              a jury.Roll of the jurors from before
 //	controls          the operators' cordons and shares, with a version of their own; outlasts eras
 //	drained/NAME      the epoch of the name's last holder that drained
@@ -55,6 +56,7 @@ func (k keys) closed() string          { return quiet.ClosedKey(string(k)) }
 func (k keys) roll() string            { return string(k) + "roll" }
 func (k keys) name(name string) string { return quiet.RecordKey(string(k), name) }
 func (k keys) kept(name string) string { return k.closed() + "-kept/" + name }
+func (k keys) line(line string) string { return k.closed() + "-line/" + line + "#" }
 func (k keys) doubt() string           { return quiet.DoubtKey(string(k)) }
 
 // beats is the start of the heartbeat keys of all names with a prefix.

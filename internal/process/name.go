@@ -3,7 +3,6 @@ package process
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"time"
 
@@ -43,24 +42,6 @@ func (p *Process) Claim(ctx context.Context, number int, nameOf func(number int)
 		return p.Node.Claim(ctx, nameOf(number))
 	}
 	return p.claimAnyFree(ctx, 0, nameOf)
-}
-
-func (p *Process) claimAnyFree(ctx context.Context, from int, nameOf func(number int) string) error {
-	entries, _ := p.Config.Directory.List(ctx, "") // only a short cut: claiming decides
-	held := map[string]bool{}
-	for _, entry := range entries {
-		held[roster.PublicName(entry.Name)] = true
-	}
-	for number := from; ; number++ {
-		name := nameOf(number)
-		if held[name] {
-			continue
-		}
-		p.Node.Describe(p.Info.Encode())
-		if err := p.Node.TryClaim(ctx, name); !errors.Is(err, directory.ErrHeld) {
-			return err
-		}
-	}
 }
 
 // Replace takes a name and its generations from their holder, unless this process could not serve them.

@@ -17,6 +17,7 @@ import (
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/etcd/internal/dial"
 	"fernhollow.example/baton/directory/etcd/internal/relay"
+	"fernhollow.example/baton/directory/etcd/internal/txn"
 )
 
 // reaperConfig is for the member's own client.
@@ -100,35 +101,63 @@ func (m *Member) sendClientsTo(ctx context.Context, rpc *grpc.Server) (run func(
 	}
 }
 
-// interceptor takes transactions through the gate, and offers the relay with each reply. It also
+// interceptor takes transactions through the gate, alone or in batches, and offers the relay with each reply. It also
 // keeps calls from a server that has been removed from the directory, since etcd would panic.
 func (m *Member) interceptor(s *server) grpc.UnaryServerInterceptor {
+	claims := &batcher{admit: func() (func(), error) { return m.gate.beforeCall(s.running, s) }}
+	checks := &batcher{}
 	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
-		if _, isTxn := request.(*pb.TxnRequest); isTxn && !relay.IsCheck(ctx) {
-			done, err := m.gate.beforeCall(ctx, s)
-			if err != nil {
-				return nil, status.FromContextError(err).Err()
-			}
-			defer done()
-			if s.awaitLeader(ctx); !s.settleRevival(ctx) {
-				return nil, rpctypes.ErrGRPCNoLeader
-			}
-		}
-		if !s.etcd.IsMemberExist(s.etcd.MemberID()) {
-			return nil, status.Error(codes.Unavailable, "it has left the directory")
-		}
 		if err := grpc.SetHeader(ctx, relay.Offer()); err != nil {
 			return nil, err
 		}
 		if _, isStatus := request.(*pb.StatusRequest); isStatus {
 			_ = grpc.SetHeader(ctx, relay.Started(m.started)) // it has just worked
 		}
-		reply, err := next(ctx, request)
-		if err == nil && relay.IsCheck(ctx) && s.missesRevival() {
+		transaction, isTxn := request.(*pb.TxnRequest)
+		if !isTxn {
+			return s.handle(ctx, request, next)
+		}
+		apply := func(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+			reply, err := s.handle(ctx, request, next)
+			response, _ := reply.(*pb.TxnResponse)
+			return response, err
+		}
+		switch batched, isCheck := relay.MayBatch(ctx), relay.IsCheck(ctx); {
+		case batched && isCheck:
+			return checks.do(ctx, transaction, apply)
+		case batched:
+			return claims.do(ctx, transaction, apply)
+		case isCheck:
+		case txn.IsGlance(transaction) && !relay.IsObserver(ctx):
+			if err := m.gate.beforeGlance(ctx); err != nil {
+				return nil, status.FromContextError(err).Err()
+			}
+		default:
+			done, err := m.gate.beforeCall(ctx, s)
+			if err != nil {
+				return nil, status.FromContextError(err).Err()
+			}
+			defer done()
+		}
+		return apply(ctx, transaction)
+	}
+}
+
+// handle passes a call on to etcd, once the gate has let it through.
+func (s *server) handle(ctx context.Context, request any, next grpc.UnaryHandler) (any, error) {
+	if _, isTxn := request.(*pb.TxnRequest); isTxn && !relay.IsCheck(ctx) {
+		if s.awaitLeader(ctx); !s.settleRevival(ctx) {
 			return nil, rpctypes.ErrGRPCNoLeader
 		}
-		return reply, err
 	}
+	if !s.etcd.IsMemberExist(s.etcd.MemberID()) {
+		return nil, status.Error(codes.Unavailable, "it has left the directory")
+	}
+	reply, err := next(ctx, request)
+	if err == nil && relay.IsCheck(ctx) && s.missesRevival() {
+		return nil, rpctypes.ErrGRPCNoLeader
+	}
+	return reply, err
 }
 
 // commit applies a batch of the relay, which keeps its connections while etcd comes and goes.

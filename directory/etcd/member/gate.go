@@ -11,7 +11,7 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// maxCalls is how many claims and listings of one member can be ahead of a renewal.
+// maxCalls is how many listings and batches of claims of one member can be ahead of a renewal.
 const maxCalls = 4
 
 // gate puts renewals before connections, claims and listings.
@@ -21,7 +21,7 @@ const maxCalls = 4
 // do. Renewals do not pass it. What waits costs no CPU, and leaves its line when its client gives up.
 type gate struct {
 	// Each kind of work has a line, so that a crowd of one kind holds up no other.
-	handshakes, calls line
+	handshakes, glances, calls line
 	// Those of operators, who need an answer most when there is a crowd.
 	observerHandshakes, observerCalls line
 	// Handshakes with no pass, of gRPC and of the rest.
@@ -40,7 +40,7 @@ func newGate() (*gate, error) {
 	alarm, err := clock.NewAlarm()
 	return &gate{
 		handshakes: make(line, 1), strangeHandshakes: make(line, 1), strangeRenewals: make(line, 1),
-		calls: make(line, maxCalls), observerHandshakes: make(line, 1), observerCalls: make(line, 1), alarm: alarm,
+		glances: make(line, 1), calls: make(line, maxCalls), observerHandshakes: make(line, 1), observerCalls: make(line, 1), alarm: alarm,
 	}, err
 }
 
@@ -85,7 +85,16 @@ func (g *gate) beforeHandshake(hello *tls.ClientHelloInfo, known bool) error {
 	return nil
 }
 
-// beforeCall holds up a transaction, and returns what to call after it.
+// beforeGlance holds up a read of single keys. That keeps no place while it waits for a quorum, since etcd asks once for many.
+func (g *gate) beforeGlance(ctx context.Context) error {
+	err := g.enter(ctx, g.glances)
+	if err == nil {
+		g.glances.leave()
+	}
+	return err
+}
+
+// beforeCall holds up any other transaction, and returns what to call after it.
 func (g *gate) beforeCall(ctx context.Context, s *server) (done func(), err error) {
 	own := g.calls
 	if relay.IsObserver(ctx) {

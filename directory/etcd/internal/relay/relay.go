@@ -32,6 +32,7 @@ const (
 	offerHeader    = "baton-relay"
 	version        = "1"
 	checkHeader    = "baton-check"
+	batchHeader    = "baton-batch"
 	startedHeader  = "baton-started"
 	observerHeader = "baton-observer"
 
@@ -73,6 +74,17 @@ func AsCheck(ctx context.Context) context.Context {
 // IsCheck reports whether the call that a member is handling was marked by [AsCheck].
 func IsCheck(ctx context.Context) bool {
 	return len(metadata.ValueFromIncomingContext(ctx, checkHeader)) > 0
+}
+
+// InBatch lets a member commit the transactions made under a context together with others, at one revision.
+// An error is then that of them all, so each must be small and valid, and must put a key.
+func InBatch(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, batchHeader, "1")
+}
+
+// MayBatch reports whether the call that a member is handling was marked by [InBatch].
+func MayBatch(ctx context.Context) bool {
+	return len(metadata.ValueFromIncomingContext(ctx, batchHeader)) > 0
 }
 
 // AsObserver marks the gRPC calls made under a context as an operator's, which a member queues apart.

@@ -2,6 +2,8 @@
 package txn
 
 import (
+	"slices"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 )
@@ -66,6 +68,11 @@ func Get(key string) Op { return get(&pb.RangeRequest{Key: []byte(key)}) }
 // GetAll reads the keys with a prefix, in order.
 func GetAll(prefix string) Op { return GetOlder(prefix, 0) }
 
+// GetKeys is GetAll without the values.
+func GetKeys(prefix string) Op {
+	return get(&pb.RangeRequest{Key: []byte(prefix), RangeEnd: End(prefix), KeysOnly: true})
+}
+
 // GetOlder reads the keys with a prefix that were last written at the revision or before.
 func GetOlder(prefix string, revision int64) Op {
 	return get(&pb.RangeRequest{Key: []byte(prefix), RangeEnd: End(prefix), MaxModRevision: revision})
@@ -107,6 +114,28 @@ func remove(request *pb.DeleteRangeRequest) Op {
 // Nest makes a transaction one operation of another.
 func Nest(request *pb.TxnRequest) Op {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: request}}
+}
+
+// Writes returns the keys that either branch of a transaction writes. It reports false if the transaction
+// tests or deletes a range of keys, or has another inside it.
+func Writes(request *pb.TxnRequest) (keys []string, plain bool) {
+	for _, op := range slices.Concat(request.Success, request.Failure) {
+		switch put, remove := op.GetRequestPut(), op.GetRequestDeleteRange(); {
+		case put != nil:
+			keys = append(keys, string(put.Key))
+		case remove != nil && len(remove.RangeEnd) == 0:
+			keys = append(keys, string(remove.Key))
+		case op.GetRequestRange() == nil:
+			return nil, false
+		}
+	}
+	return keys, !slices.ContainsFunc(request.Compare, func(guard *pb.Compare) bool { return len(guard.RangeEnd) > 0 })
+}
+
+// IsGlance reports whether a transaction only reads single keys.
+func IsGlance(request *pb.TxnRequest) bool {
+	isMore := func(op Op) bool { return op.GetRequestRange() == nil || len(op.GetRequestRange().RangeEnd) > 0 }
+	return !slices.ContainsFunc(request.Success, isMore) && !slices.ContainsFunc(request.Failure, isMore)
 }
 
 // End returns the first key after all that have a prefix.
