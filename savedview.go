@@ -15,6 +15,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/operate/control"
 	"fernhollow.example/baton/internal/process"
@@ -32,6 +33,7 @@ type savedView struct {
 	Records  []directory.Record `json:"records"`
 	Controls control.Controls   `json:"controls,omitzero"` // only from releases that had no file for them
 	Vacated  []link.Peer        `json:"vacated"`
+	Deal     json.RawMessage    `json:"deal,omitempty"` // of cells
 }
 
 // stages returns the last known holder of each stage's name.
@@ -70,7 +72,9 @@ func (g *Gateway) keepSavingView() {
 	var failing bool
 	for ticks := time.Tick(saveEvery); path != ""; {
 		view := savedView{Location: g.process.Config.Directory.(directory.Clerk).Location(), Records: n.Listed()}
-		n.Inspect(func(clock.Time) { view.Vacated = g.owner.Vacated() })
+		var deal cells.Deal
+		n.Inspect(func(clock.Time) { view.Vacated, deal = g.owner.Vacated(), g.owner.Dealt() })
+		view.Deal = deal.Encode()
 		if text, _ := json.Marshal(view); !bytes.Equal(text, saved) { // plain fields cannot fail
 			draft := fmt.Sprintf("%s.%x", path, g.process.Info.Series)
 			err := wholefile.Replace(path, draft, text)
@@ -136,6 +140,7 @@ func (g *Gateway) startAsGuest(starting context.Context, view savedView, lease t
 		if err == nil || errors.Is(err, directory.ErrNotFound) {
 			continue
 		}
+		g.recallDeal(view.Deal)
 		p.Node.Recall(others)
 		if listed := p.Node.Listed(); len(listed) > 0 {
 			g.visit(name, listed[0].Epoch.Incarnation, lease)

@@ -29,6 +29,8 @@ import (
 //	closed-line/LINE#TOKEN  as a heartbeat; a process's place in the line for a free name
 //	roll              a jury.Roll of the jurors from before
 //	controls          the operators' cordons and shares, with a version of their own; outlasts eras
+//	deals/VERSION     how a model version's gateways have divided the fleet; outlasts eras
+//	deal-sums/VERSION a digest of that, so that a gateway can ask whether it has changed
 //	drained/NAME      the epoch of the name's last holder that drained
 //	names/NAME        a storedRecord; the revision that created it, plus its lift, is the epoch's number
 //	beats/NAME#TOKEN  the heartbeat: "LEASE LOAD", with the lease in nanoseconds

@@ -1,15 +1,18 @@
 // Package cells divides a large fleet, so that each gateway uses a bounded number of stages.
 //
-// Every gateway works the division out alone, from the directory. Two that disagree share some stages, as all
-// gateways of a small fleet do, so no promise rests on agreement. See journal/dividing-into-cells.md.
+// The gateways of a model version share one [Deal], which the directory keeps. A gateway that finds it out of date
+// makes a [Draft] of the next, and the first to store one wins. Two gateways have different deals for a moment after
+// that, or while one is cut off. They then share some stages, as all gateways of a small fleet do, so no promise rests
+// on agreement. See journal/dividing-into-cells.md and journal/one-deal-of-cells.md.
 package cells
 
 import (
-	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
 	"hash/fnv"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 )
 
@@ -24,165 +27,117 @@ type Size struct {
 // DefaultSize has a gateway for each of three zones, and at least eight machines to spread over those.
 var DefaultSize = Size{Stages: 160, Peers: 16, Gateways: 3, Machine: 20}
 
-// gatewayRole takes the place of a stage's number.
-const gatewayRole = -1
+const (
+	// gatewayRole takes the place of a stage's number.
+	gatewayRole = -1
+	// byReplica is the seat of a machine that is too large for one cell.
+	byReplica = -1
+	// maxCells is far more than a directory's nodes can fill.
+	maxCells = 1 << 14
+)
 
-// position is all that the deal knows of a name.
+// Deal says which cell each stage and gateway is in. It never changes once it is made. The zero Deal has one cell.
+type Deal struct {
+	// Serial rises with each deal that the directory stores.
+	Serial uint64 `json:"serial"`
+	// Cells is 0 for a fleet that is not divided.
+	Cells int `json:"cells"`
+	// Limited means that the stages would fill more cells, but there were too few gateways.
+	Limited bool `json:"limited,omitempty"`
+	// Fleet is a digest of the members among which the cells were evened out, or 0 if the fleet was still changing.
+	Fleet uint64 `json:"fleet,omitempty"`
+	// Seats has the cell of each gateway, machine or replica, by a hash of its name.
+	Seats map[uint32]int `json:"seats,omitempty"`
+
+	sum uint32 // of the bytes that it was decoded from
+}
+
+// Decode reads a stored deal. No bytes are the zero Deal.
+func Decode(stored []byte) (deal Deal, err error) {
+	if len(stored) == 0 {
+		return deal, nil
+	}
+	if err := json.Unmarshal(stored, &deal); err != nil {
+		return Deal{}, fmt.Errorf("read a deal of cells: %w", err)
+	}
+	valid := deal.Cells >= 0 && deal.Cells <= maxCells
+	for _, cell := range deal.Seats {
+		valid = valid && cell >= byReplica && cell < deal.Cells
+	}
+	if !valid {
+		return Deal{}, errors.New("a deal of cells names a cell that cannot exist")
+	}
+	deal.sum = crc32.ChecksumIEEE(stored)
+	return deal, nil
+}
+
+// Encode returns the deal as the directory stores it.
+func (d Deal) Encode() []byte {
+	stored, _ := json.Marshal(d) // plain fields cannot fail
+	return stored
+}
+
+// Equal reports whether two deals were decoded from the same bytes, or are both the zero Deal.
+func (d Deal) Equal(other Deal) bool {
+	return d.Serial == other.Serial && d.Cells == other.Cells && d.sum == other.sum
+}
+
+func (d Deal) count() int { return max(d.Cells, 1) }
+
+// id is the same for two deals that put everybody in the same cells, and 0 only for one cell.
+func (d Deal) id() uint32 {
+	if d.count() == 1 {
+		return 0
+	}
+	return crc32.ChecksumIEEE(Deal{Cells: d.Cells, Seats: d.Seats}.Encode()) | 1
+}
+
+// position is all that a deal knows of a name.
 type position struct {
 	role, replica int
 	host, zone    string
 }
 
-// count is how many cells so many members of each role make, in a pipeline of some stages.
-func (s Size) count(byRole map[int]int, stages int) int {
-	count, all := byRole[gatewayRole]/s.Gateways, 0
-	for stage := range stages {
-		count, all = min(count, byRole[stage]/s.Peers), all+byRole[stage]
-	}
-	return max(min(count, all/s.Stages), 1)
+func hashOf(text string) uint32 {
+	hash := fnv.New32a()
+	hash.Write([]byte(text))
+	return hash.Sum32()
 }
 
-// group is members that go to one cell together. A machine stays whole, since a gateway judges its cores,
-// its network and its loss by the stages that it sees there.
-type group struct {
-	hash    uint64
-	members []*member
+func (at position) machine() uint32 { return hashOf("host " + at.host) }
+
+// group returns the hash of the members that go to one cell with this one. A machine stays whole unless it is
+// large, since a gateway judges its cores, its network and its loss by the stages that it sees there.
+func (at position) group(name string, largeMachine bool) uint32 {
+	switch {
+	case at.role == gatewayRole:
+		return hashOf(name)
+	case largeMachine:
+		return hashOf(strconv.Itoa(at.replica))
+	}
+	return at.machine()
 }
 
-// groupOf returns the hash of a member's group, if its machine has so many stages.
-func (s Size) groupOf(name string, at position, onHost int) uint64 {
-	key := "host " + at.host
-	if at.role == gatewayRole {
-		key = name
-	} else if onHost > s.Machine {
-		key = strconv.Itoa(at.replica)
+// cellOf returns a member's cell, and whether the deal has a seat for it. One that has come since gets the same
+// cell at every gateway, with no word between them.
+func (d Deal) cellOf(name string, at position) (cell int, seated bool) {
+	if d.count() == 1 {
+		return 0, true
 	}
-	hash := fnv.New64a()
-	hash.Write([]byte(key))
-	return hash.Sum64()
+	group := at.group(name, d.Seats[at.machine()] == byReplica)
+	if cell, seated := d.Seats[group]; seated && cell != byReplica { // hashes may collide
+		return cell, true
+	}
+	return favourite(group, d.Cells, func(int) bool { return true }), false
 }
 
-// groups come in the same order at every gateway.
-func (s Size) groups(members map[string]*member) []*group {
-	onHost := map[string]int{}
-	for _, m := range members {
-		if m.role != gatewayRole {
-			onHost[m.host]++
-		}
-	}
-	byHash := map[uint64]*group{}
-	for name, m := range members {
-		hash := s.groupOf(name, m.position, onHost[m.host])
-		if byHash[hash] == nil {
-			byHash[hash] = &group{hash: hash}
-		}
-		byHash[hash].members = append(byHash[hash].members, m)
-	}
-	return slices.SortedFunc(maps.Values(byHash), func(a, b *group) int { return cmp.Compare(a.hash, b.hash) })
-}
-
-// favourite returns the cell with the highest rendezvous hash, among those that are allowed, or unplaced.
-func favourite(hash uint64, count int, allowed func(cell int) bool) int {
-	best, highest := unplaced, uint64(0)
+// favourite returns the cell with the highest rendezvous hash, among those that are allowed, or -1.
+func favourite(group uint32, count int, allowed func(cell int) bool) int {
+	best, highest := -1, uint64(0)
 	for cell := range count {
-		if score := rand.NewPCG(hash, uint64(cell)).Uint64(); score >= highest && allowed(cell) {
+		if score := rand.NewPCG(uint64(group), uint64(cell)).Uint64(); score >= highest && allowed(cell) {
 			best, highest = cell, score
 		}
 	}
 	return best
-}
-
-// class is members that are to be spread evenly: one role in one zone, or one role in all zones.
-type class struct {
-	role     int
-	zone     string
-	anywhere bool
-}
-
-// tally is how many members a class has, and how many of them each cell has got.
-type tally struct {
-	total  int
-	byCell []int
-}
-
-// share is what a group has of each class.
-type share map[*tally]int
-
-func (s share) fits(cell int) bool {
-	for t, members := range s {
-		if (t.byCell[cell]+members)*len(t.byCell) > t.total {
-			return false
-		}
-	}
-	return true
-}
-
-// emptiest returns those of some cells that have least of what the share would add.
-func (s share) emptiest(cells []int) []int {
-	crowding := func(cell int) (sum int) {
-		for t, members := range s {
-			sum += members * t.byCell[cell]
-		}
-		return sum
-	}
-	least := crowding(slices.MinFunc(cells, func(a, b int) int { return crowding(a) - crowding(b) }))
-	return slices.DeleteFunc(slices.Clone(cells), func(cell int) bool { return crowding(cell) > least })
-}
-
-func (s share) addTo(cell int) {
-	for t, members := range s {
-		t.byCell[cell] += members
-	}
-}
-
-// deal is rendezvous hashing with bounded loads. Each group takes its favourite among the cells that have room for it
-// in its zone, and those that are left over go to the emptiest, largest first. So cells are even, and a change moves few groups.
-func deal(groups []*group, count int) {
-	tallies := map[class]*tally{}
-	add := func(s share, c class) {
-		if tallies[c] == nil {
-			tallies[c] = &tally{byCell: make([]int, count)}
-		}
-		tallies[c].total++
-		s[tallies[c]]++
-	}
-	inZone, whole := make([]share, len(groups)), make([]share, len(groups))
-	for i, g := range groups {
-		inZone[i], whole[i] = share{}, share{}
-		for _, m := range g.members {
-			add(inZone[i], class{role: m.role, zone: m.zone})
-			add(whole[i], class{role: m.role, anywhere: true})
-		}
-		maps.Copy(whole[i], inZone[i])
-	}
-	place := func(i, cell int) {
-		whole[i].addTo(cell)
-		for _, m := range groups[i].members {
-			m.cell = cell
-		}
-	}
-	var leftOver []int
-	for i, g := range groups {
-		if cell := favourite(g.hash, count, inZone[i].fits); cell == unplaced {
-			leftOver = append(leftOver, i)
-		} else {
-			place(i, cell)
-		}
-	}
-	all := make([]int, count)
-	for cell := range all {
-		all[cell] = cell
-	}
-	slices.SortStableFunc(leftOver, func(a, b int) int { return len(groups[b].members) - len(groups[a].members) })
-	for _, i := range leftOver {
-		emptiest := whole[i].emptiest(all)
-		place(i, favourite(groups[i].hash, count, func(cell int) bool { return slices.Contains(emptiest, cell) }))
-	}
-}
-
-func digest(groups []*group) (sum uint32) {
-	for _, g := range groups {
-		sum += uint32(g.members[0].cell) * uint32(rand.NewPCG(g.hash, 0).Uint64())
-	}
-	return sum
 }

@@ -12,19 +12,16 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-const (
-	// Memory is how long a name that has left still counts. So a loss or a restart moves nobody.
-	Memory = 5 * time.Minute
-	// SettleTime is how long the directory must be still before a changed fleet is dealt again. That waits for at most maxUnsettled.
-	SettleTime, maxUnsettled = 5 * time.Second, time.Minute
-
-	unplaced = -1
-)
+// Memory is how long a name that has left still counts. So a loss or a restart moves nobody.
+const Memory = 5 * time.Minute
 
 // member is a public name that is in the directory, or was lately.
 type member struct {
+	name string
 	position
-	cell int
+	cell   int
+	seated bool // by the deal
+	listed []*Process
 	// processes counts those that have the name, or are remembered to have had it.
 	processes int
 }
@@ -54,177 +51,197 @@ func (p *Process) mark() mark {
 	return mark{roster.Stage, uint32(p.Record.Instance)}
 }
 
-// Layout is one gateway's division of the processes of its version. It is not safe for concurrent use.
+// cell has the listed processes of one.
+type cell struct {
+	stages   map[*Process]struct{}
+	gateways []*Process // by name
+}
+
+// Layout sorts the processes of a gateway's version into the cells of a deal. What it does for a change of the
+// directory does not grow with the fleet. It is not safe for concurrent use.
 type Layout struct {
 	size   Size
 	stages int
 
-	members map[string]*member
-	listed  map[string]*Process
-	left    []*Process // within Memory, oldest first
-	byMark  map[mark]*Process
-	byRole  map[int]int           // members
-	onHost  map[string][]*Process // listed stages
+	members    map[string]*member
+	listed     map[string]*Process
+	left       []*Process // within Memory, oldest first
+	byMark     map[mark]*Process
+	byInstance map[uint64][]*Process // listed gateways; one has two names while it changes its own
+	byRole     map[int]int           // members
+	onHost     map[string]int        // listed stages
 
-	count    int
-	deal     uint32
-	gateways [][]*Process // by cell, and then by name
-	stale    bool         // gateways is out of date
-	// A process last came or went at stirredAt. dealBy is the latest time for the next deal.
-	stirredAt, dealBy clock.Time
+	deal    Deal
+	id      uint32
+	cells   []cell
+	changed bool // the deal or a cell's gateways, since the last Update
+	dealing
 }
 
 // NewLayout returns the layout of an empty fleet, for a pipeline of so many stages.
 func NewLayout(size Size, stages int) *Layout {
-	return &Layout{
-		size: size, stages: stages, count: 1, gateways: make([][]*Process, 1), dealBy: clock.Never,
+	l := &Layout{
+		size: size, stages: stages, dealing: dealing{gatheredAt: clock.Never},
 		members: map[string]*member{}, listed: map[string]*Process{}, byMark: map[mark]*Process{},
-		byRole: map[int]int{}, onHost: map[string][]*Process{},
+		byInstance: map[uint64][]*Process{}, byRole: map[int]int{}, onHost: map[string]int{},
+	}
+	l.SetDeal(Deal{}, 0)
+	return l
+}
+
+// SetDeal sorts all processes anew.
+func (l *Layout) SetDeal(deal Deal, now clock.Time) {
+	l.deal, l.id, l.changed, l.cells = deal, deal.id(), true, make([]cell, deal.count())
+	l.stirredAt, l.dealBy = now, now+maxUnsettled
+	for i := range l.cells {
+		l.cells[i].stages = map[*Process]struct{}{}
+	}
+	for _, m := range l.members {
+		l.seat(m)
 	}
 }
 
-// Put takes a name's new record. Call Update before the next question.
-func (l *Layout) Put(record directory.Record, info roster.Info, now clock.Time) {
-	at := position{info.Stage, info.Replica, info.Host, info.Zone}
-	if info.Role == roster.Gateway {
-		at, l.stale = position{role: gatewayRole, zone: info.Zone}, true
+func (l *Layout) seat(m *member) {
+	m.cell, m.seated = l.deal.cellOf(m.name, m.position)
+	for _, p := range m.listed {
+		l.enter(p)
 	}
+}
+
+func (l *Layout) enter(p *Process) {
+	c := &l.cells[p.Cell()]
+	if p.Info.Role == roster.Stage {
+		c.stages[p] = struct{}{}
+		return
+	}
+	at, _ := slices.BinarySearchFunc(c.gateways, p, byName)
+	c.gateways, l.changed = slices.Insert(c.gateways, at, p), true
+}
+
+func (l *Layout) leave(p *Process) {
+	c := &l.cells[p.Cell()]
+	if delete(c.stages, p); p.Info.Role == roster.Gateway {
+		c.gateways, l.changed = without(c.gateways, p), true
+	}
+}
+
+func byName(a, b *Process) int { return cmp.Compare(a.Record.Name, b.Record.Name) }
+
+func without(all []*Process, p *Process) []*Process {
+	return slices.DeleteFunc(all, func(other *Process) bool { return other == p })
+}
+
+// Put takes a name's new record.
+func (l *Layout) Put(record directory.Record, info roster.Info, now clock.Time) {
+	isGateway := info.Role == roster.Gateway
 	if p := l.listed[record.Name]; p != nil && p.Record.Instance == record.Instance {
-		p.Record, p.Info = record, info
+		differs := p.Info.Draining != info.Draining || p.Record.Epoch != record.Epoch || p.Record.Address != record.Address
+		p.Record, p.Info, l.changed = record, info, l.changed || isGateway && differs
 		return
 	}
 	l.Remove(record.Name, now)
-	name := roster.PublicName(record.Name)
-	m := l.members[name]
-	if m == nil {
-		m = &member{}
-		l.members[name] = m
-		l.byRole[at.role]++
-		l.seat(name, at, now)
+	at := position{info.Stage, info.Replica, info.Host, info.Zone}
+	if isGateway {
+		at = position{role: gatewayRole, zone: info.Zone}
 	}
-	// A successor stays in the cell of the holder that it relieves, until it has the name.
-	if m.position != at && record.Name == name {
-		l.seat(name, at, now)
-	}
-	p := &Process{Record: record, Info: info, member: m}
-	m.processes++
+	p := &Process{Record: record, Info: info, member: l.memberAt(record.Name, at, now)}
+	p.member.processes++
+	p.member.listed = append(p.member.listed, p)
 	l.listed[record.Name], l.byMark[p.mark()], l.stirredAt = p, p, now
-	if info.Role == roster.Stage {
-		l.onHost[info.Host] = append(l.onHost[info.Host], p)
+	if l.enter(p); isGateway {
+		l.byInstance[record.Instance] = append(l.byInstance[record.Instance], p)
+		l.noteGateway(now)
+	} else {
+		l.onHost[info.Host]++
 	}
 }
 
-// seat gives a member a cell until the next deal, and moves no other.
-func (l *Layout) seat(name string, at position, now clock.Time) {
-	m, neighbours := l.members[name], l.onHost[at.host]
-	m.position, l.dealBy = at, min(l.dealBy, now+maxUnsettled)
-	m.cell = favourite(l.size.groupOf(name, at, len(neighbours)+1), l.count, func(int) bool { return true })
-	if at.role == gatewayRole || len(neighbours) >= l.size.Machine {
-		return
-	}
-	for _, p := range neighbours {
-		if p.member != m && p.member.host == at.host {
-			m.cell = p.Cell()
+// memberAt returns the member for a name's new holder.
+func (l *Layout) memberAt(holder string, at position, now clock.Time) *member {
+	name := roster.PublicName(holder)
+	m := l.members[name]
+	switch {
+	case m == nil:
+		m = &member{name: name}
+		l.members[name] = m
+	case m.position == at, holder != name: // a successor stays in the cell of the holder that it relieves, until it has the name
+		return m
+	default:
+		l.count(m, -1, now)
+		for _, p := range m.listed {
+			l.leave(p)
 		}
 	}
+	m.position = at
+	l.count(m, 1, now)
+	l.seat(m)
+	return m
 }
 
-// Remove takes a name's end, if it is listed. Call Update before the next question.
+// Remove takes a name's end, if it is listed.
 func (l *Layout) Remove(name string, now clock.Time) {
 	p := l.listed[name]
 	if p == nil {
 		return
 	}
 	delete(l.listed, name)
+	l.leave(p)
+	p.member.listed = without(p.member.listed, p)
 	p.leftAt, l.left, l.stirredAt = now, append(l.left, p), now
-	if p.Info.Role == roster.Gateway {
-		l.stale = true
-		return
-	}
-	host := p.Info.Host
-	if l.onHost[host] = slices.DeleteFunc(l.onHost[host], func(other *Process) bool { return other == p }); len(l.onHost[host]) == 0 {
-		delete(l.onHost, host)
+	if instance := p.Record.Instance; p.Info.Role == roster.Gateway {
+		if l.byInstance[instance] = without(l.byInstance[instance], p); len(l.byInstance[instance]) == 0 {
+			delete(l.byInstance, instance)
+		}
+	} else if l.onHost[p.Info.Host]--; l.onHost[p.Info.Host] == 0 {
+		delete(l.onHost, p.Info.Host)
 	}
 }
 
-func (l *Layout) forget(now clock.Time) {
+// Update forgets those that left long ago. It reports whether the deal, or any cell's gateways, have changed since its last call.
+func (l *Layout) Update(now clock.Time) (changed bool) {
 	for ; len(l.left) > 0 && now-l.left[0].leftAt > Memory; l.left = l.left[1:] {
 		p := l.left[0]
 		if l.byMark[p.mark()] == p {
 			delete(l.byMark, p.mark())
 		}
 		if p.member.processes--; p.member.processes == 0 {
-			l.byRole[p.member.role]--
+			l.count(p.member, -1, now)
 			p.member.cell = 0 // a stage that is known by its word may outlast it, and its cell
-			delete(l.members, roster.PublicName(p.Record.Name))
-			l.stirredAt, l.dealBy = now, min(l.dealBy, now+maxUnsettled)
+			delete(l.members, p.member.name)
 		}
 	}
-}
-
-// Update brings the cells up to date. It reports whether they were dealt again, or their gateways have changed.
-func (l *Layout) Update(now clock.Time) (changed bool) {
-	l.forget(now)
-	due := l.dealBy != clock.Never && now >= min(l.dealBy, l.stirredAt+SettleTime)
-	// A fleet that is starting must not wait to be divided, or every gateway would dial all of it.
-	if count := l.size.count(l.byRole, l.stages); due || count > l.count {
-		l.count, l.dealBy, l.stale = count, clock.Never, true
-		groups := l.size.groups(l.members)
-		deal(groups, l.count)
-		l.deal = digest(groups)
-	}
-	if l.stale {
-		l.gateways = make([][]*Process, l.count)
-		for _, p := range l.Where(func(p *Process) bool { return p.Info.Role == roster.Gateway }) {
-			l.gateways[p.Cell()] = append(l.gateways[p.Cell()], p)
-		}
-	}
-	changed, l.stale = l.stale, false
+	changed, l.changed = l.changed, false
 	return changed
 }
 
 // Count is the number of cells.
-func (l *Layout) Count() int { return l.count }
+func (l *Layout) Count() int { return len(l.cells) }
 
 // Deal is as in roster.Info. It is 0 for one cell.
-func (l *Layout) Deal() uint32 { return l.deal }
+func (l *Layout) Deal() uint32 { return l.id }
+
+// Dealt returns the deal that is in use.
+func (l *Layout) Dealt() Deal { return l.deal }
 
 // Find returns the process that has a name, or nil.
 func (l *Layout) Find(name string) *Process { return l.listed[name] }
 
-// Where returns the listed processes that fit, by name.
-func (l *Layout) Where(fits func(*Process) bool) []*Process {
-	found := slices.DeleteFunc(slices.Collect(maps.Values(l.listed)), func(p *Process) bool { return !fits(p) })
-	slices.SortFunc(found, func(a, b *Process) int { return cmp.Compare(a.Record.Name, b.Record.Name) })
-	return found
-}
-
-// Gateways returns a cell's, by name. The caller must not change the slice.
-func (l *Layout) Gateways(cell int) []*Process { return l.gateways[cell] }
+// Gateways returns a cell's, by name. The caller must not keep or change the slice.
+func (l *Layout) Gateways(cell int) []*Process { return l.cells[cell].gateways }
 
 // Gateway returns a listed one, or nil.
 func (l *Layout) Gateway(instance uint64) *Process {
-	for _, gateways := range l.gateways {
-		if i := slices.IndexFunc(gateways, func(p *Process) bool { return p.Record.Instance == instance }); i >= 0 {
-			return gateways[i]
-		}
+	if names := l.byInstance[instance]; len(names) > 0 {
+		return slices.MinFunc(names, byName)
 	}
 	return nil
 }
 
 // Stages yields a cell's listed stages, in no order.
-func (l *Layout) Stages(cell int) iter.Seq[*Process] {
-	return func(yield func(*Process) bool) {
-		for _, p := range l.listed {
-			if p.Info.Role == roster.Stage && p.Cell() == cell && !yield(p) {
-				return
-			}
-		}
-	}
-}
+func (l *Layout) Stages(cell int) iter.Seq[*Process] { return maps.Keys(l.cells[cell].stages) }
 
 // StagesOn is how many a machine runs.
-func (l *Layout) StagesOn(host string) int { return len(l.onHost[host]) }
+func (l *Layout) StagesOn(host string) int { return l.onHost[host] }
 
 // Marked returns a process that a cursor names, even if it has lately left, or nil.
 func (l *Layout) Marked(role roster.Role, bits uint32) *Process { return l.byMark[mark{role, bits}] }

@@ -34,16 +34,28 @@ func newFleet(replicas, machines, gateways int, machineOf func(replica, stage in
 
 func packed(replica, _ int) int { return replica / 4 }
 
+// watcher is a gateway's layout. Unless it follows another's deals, it makes them, as the oldest gateway does.
 type watcher struct {
 	*cells.Layout
-	now time.Duration
+	now     time.Duration
+	follows *watcher
+	epochs  uint64
+}
+
+func newWatcher(follows *watcher) *watcher {
+	return &watcher{Layout: cells.NewLayout(cells.DefaultSize, stages), follows: follows}
 }
 
 // watch brings a fleet in batches, in an order of its own.
-func watch(f fleet, seed uint64) *watcher {
-	w, names := &watcher{Layout: cells.NewLayout(cells.DefaultSize, stages)}, slices.Sorted(maps.Keys(f))
+func watch(f fleet, seed uint64) *watcher { return newWatcher(nil).see(f, seed) }
+
+func (w *watcher) see(f fleet, seed uint64) *watcher {
+	names := slices.Sorted(maps.Keys(f))
 	rand.New(rand.NewPCG(seed, 0)).Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	for batch := range slices.Chunk(names, 300) {
+	if _, has := f[first]; has {
+		w.put(first, f[first])
+	}
+	for batch := range slices.Chunk(slices.DeleteFunc(names, func(name string) bool { return name == first }), 300) {
 		for _, name := range batch {
 			w.put(name, f[name])
 		}
@@ -53,19 +65,46 @@ func watch(f fleet, seed uint64) *watcher {
 	return w
 }
 
+const first = "gateway/0"
+
 func (w *watcher) put(name string, info roster.Info) {
-	w.Put(directory.Record{Name: name, Instance: rand.Uint64()}, info, w.now)
+	w.epochs++
+	w.Put(directory.Record{Name: name, Instance: rand.Uint64(), Epoch: directory.Epoch{Number: w.epochs}}, info, w.now)
 }
 
 func (w *watcher) wait(d time.Duration) {
 	w.now += d
 	w.Update(w.now)
+	if w.follows != nil {
+		w.take(w.follows.Dealt())
+	} else if w.Find(first) != nil {
+		w.dealAs(first)
+	}
+}
+
+// dealAs reports whether a deal was due from a gateway.
+func (w *watcher) dealAs(name string) bool {
+	draft := w.Draft(w.Find(name), w.now)
+	if draft != nil {
+		w.take(draft.Deal())
+	}
+	return draft != nil
+}
+
+func (w *watcher) take(deal cells.Deal) {
+	stored, err := cells.Decode(deal.Encode())
+	if err != nil {
+		panic(err)
+	}
+	w.SetDeal(stored, w.now)
 }
 
 func (w *watcher) cells() map[string]int {
 	all := map[string]int{}
-	for _, p := range w.Where(func(*cells.Process) bool { return true }) {
-		all[p.Record.Name] = p.Cell()
+	for cell := range w.Count() {
+		for _, p := range slices.AppendSeq(slices.Clone(w.Gateways(cell)), w.Stages(cell)) {
+			all[p.Record.Name] = cell
+		}
 	}
 	return all
 }
@@ -109,7 +148,7 @@ func TestCellsAreEvenAndAllGatewaysAgree(t *testing.T) {
 		"three large hosts":   newFleet(500, 3, 84, func(replica, _ int) int { return replica }),
 	} {
 		w := watch(f, 1)
-		if moved := watch(f, 2).movedSince(w.cells()); moved > 0 {
+		if moved := newWatcher(w).see(f, 2).movedSince(w.cells()); moved > 0 {
 			t.Errorf("%s: two gateways disagree on %d processes", name, moved)
 		}
 		peers, inZone := map[[2]int]int{}, map[string]int{}
@@ -175,20 +214,75 @@ func TestNewMachinesMoveFewOthers(t *testing.T) {
 		moves = append(moves, w.movedSince(before))
 	}
 	slices.Sort(moves)
-	if t.Log("processes that moved:", moves); moves[len(moves)/2] > 160 {
-		t.Error("a new machine mostly moves more than a cell's worth")
+	if t.Log("processes that moved:", moves); moves[len(moves)/2] > 32 || slices.Max(moves) > 320 {
+		t.Error("new machines move too many")
 	}
 }
 
 func TestAForgottenProcessIsInACellThatExists(t *testing.T) {
 	f := newFleet(80, 20, 16, packed)
 	w := watch(f, 1)
-	kept := w.Where(func(p *cells.Process) bool { return p.Cell() == 1 })[0]
+	kept := slices.Collect(w.Stages(1))[0]
+	delete(f, first)
 	for name := range f {
 		w.Remove(name, w.now)
 	}
 	w.wait(cells.Memory + time.Second)
 	if w.wait(cells.SettleTime); kept.Cell() >= w.Count() {
 		t.Errorf("it is in cell %d of %d", kept.Cell(), w.Count())
+	}
+}
+
+func TestAGatewayThatStartsAfterALossHasTheSameCellsAndMovesNobody(t *testing.T) {
+	f := newFleet(500, 125, 84, packed)
+	old := watch(f, 1)
+	before := old.cells()
+	maps.DeleteFunc(f, func(_ string, info roster.Info) bool { return info.Zone == "z1" })
+	young, name := newWatcher(old).see(f, 2), roster.GatewayName(84)
+	young.follows = nil
+	young.put(name, roster.Info{Role: roster.Gateway, Zone: "z0"})
+	if !young.dealAs(name) || !young.Find(name).Seated() {
+		t.Error("it has not seated itself")
+	}
+	if young.now += time.Hour; young.dealAs(name) {
+		t.Error("it has evened the cells out, though another gateway is older")
+	}
+	old.take(young.Dealt())
+	if moved := young.movedSince(before) + old.movedSince(before); moved > 0 || young.Count() != 12 {
+		t.Errorf("%d processes moved, and there are %d cells", moved, young.Count())
+	}
+}
+
+func TestTheFirstGatewaysGetOneCellEachUntilNoMoreCome(t *testing.T) {
+	w := newWatcher(nil)
+	for name, info := range newFleet(500, 125, 3, packed) {
+		w.put(name, info)
+	}
+	w.Remove(first, w.now)
+	w.epochs = 0
+	w.put(first, roster.Info{Role: roster.Gateway})
+	if w.wait(cells.SettleTime - time.Second); w.Count() != 12 {
+		t.Errorf("there are %d cells at the start", w.Count())
+	}
+	if w.wait(cells.SettleTime); w.Count() != 1 {
+		t.Errorf("there are %d cells for three gateways", w.Count())
+	}
+	later := newWatcher(w).see(newFleet(500, 125, 0, packed), 1)
+	if later.put(first, roster.Info{Role: roster.Gateway}); !later.Gathering(later.now) || later.dealAs(first) {
+		t.Error("a gateway that restarts divides the fleet again")
+	}
+}
+
+func TestASmallFleetStoresNoDeal(t *testing.T) {
+	if deal := watch(newFleet(79, 20, 16, packed), 1).Dealt(); deal.Serial != 0 {
+		t.Errorf("it has %+v", deal)
+	}
+}
+
+func TestADamagedDealIsRefused(t *testing.T) {
+	for _, stored := range []string{"{", `{"cells":-1}`, `{"cells":1000000000}`, `{"cells":2,"seats":{"1":2}}`, `{"cells":2,"seats":{"1":-2}}`} {
+		if _, err := cells.Decode([]byte(stored)); err == nil {
+			t.Errorf("%s was accepted", stored)
+		}
 	}
 }

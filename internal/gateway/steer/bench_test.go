@@ -44,6 +44,7 @@ func newHealthyFleet(stages int, size cells.Size) *healthyFleet {
 		all = append(all, f.stage(i, i/16))
 	}
 	f.Apply(all, f.now)
+	f.deal()
 	for _, l := range f.view.listed {
 		report := &wire.Report{Others: 60 + random.IntN(40), Cores: 16, Memory: 1 << 30}
 		report.Pace, report.Position = time.Microsecond, time.Microsecond
@@ -51,6 +52,13 @@ func newHealthyFleet(stages int, size cells.Size) *healthyFleet {
 	}
 	f.Tick(f.now)
 	return f
+}
+
+// deal stands in for the directory's store.
+func (f *healthyFleet) deal() {
+	if next := f.ReviewDeal(f.Dealt(), f.now); next != nil {
+		f.SetDeal(next(), f.now)
+	}
 }
 
 func (f *healthyFleet) claim(name string, info roster.Info) directory.Change {
@@ -85,7 +93,7 @@ func BenchmarkPolicy(b *testing.B) {
 		{"move and deal", func(_ *testing.B, f *healthyFleet) {
 			f.Apply([]directory.Change{f.stage(0, int(f.instances%2))}, f.now)
 			f.now += cells.SettleTime
-			f.Apply(nil, f.now)
+			f.deal()
 		}},
 	}
 	for _, task := range tasks {

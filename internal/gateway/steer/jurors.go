@@ -27,6 +27,9 @@ func (s *Gateway) outsideJurors() (jurors []link.Peer) {
 }
 
 func (s *Gateway) introduceJurors(holders []*listing, now clock.Time) {
+	if s.scope.Gathering(now) { // the cell may yet get gateways of its own, and an outsider would keep its seat
+		return
+	}
 	jurors := s.outsideJurors()
 	for _, l := range holders {
 		if l.GivenUp() {

@@ -29,9 +29,12 @@ const (
 
 type scope struct {
 	*cells.Layout
-	self     *cells.Process // as last listed, or nil
-	served   []bool         // by cell
-	borrowed []int          // by stage: from how many of the next cells
+	self   *cells.Process // as last listed, or nil
+	served []bool         // by cell
+	serves int            // counts those
+	// awaitsDeal keeps the gateway from listing more stages. See deal.go.
+	awaitsDeal bool
+	borrowed   []int // by stage: from how many of the next cells
 	// narrow has the stages that need the next cell for a second machine or zone, as of narrowAt.
 	narrow   []bool
 	narrowAt clock.Time
@@ -42,7 +45,7 @@ type scope struct {
 func newScope(size cells.Size, stages int) scope {
 	return scope{
 		Layout: cells.NewLayout(cmp.Or(size, cells.DefaultSize), stages),
-		served: []bool{true}, borrowed: make([]int, stages), narrow: make([]bool, stages), visited: map[int]clock.Time{},
+		served: []bool{true}, serves: 1, borrowed: make([]int, stages), narrow: make([]bool, stages), visited: map[int]clock.Time{},
 	}
 }
 
@@ -57,13 +60,16 @@ func (c *scope) home() int {
 // distance counts the cells from home to another, onwards.
 func (c *scope) distance(cell int) int { return (cell - c.home() + c.Count()) % c.Count() }
 
+// behind returns the cell that is so many before home.
+func (c *scope) behind(count int) int { return (c.home() - count + c.Count()) % c.Count() }
+
 func (c *scope) uses(p *cells.Process) bool {
 	return c.served[p.Cell()] || c.self != nil && c.distance(p.Cell()) <= c.borrowed[p.Info.Stage]
 }
 
 func (c *scope) wants(p *cells.Process) bool {
 	_, visited := c.visited[p.Cell()]
-	return visited || c.uses(p)
+	return visited || !c.awaitsDeal && c.uses(p)
 }
 
 // Cell is as in roster.Info.
@@ -77,26 +83,31 @@ func (s *Gateway) Cell() int {
 // Deal is as in roster.Info.
 func (s *Gateway) Deal() uint32 { return s.scope.Deal() }
 
-// serverOf returns the cell whose gateways serve a cell's stages: the first from that one on that has any.
-// It needs no directory to see that gateways are lost, since the relay hears their silence.
-func (s *Gateway) serverOf(cell int) int {
+// hasServer needs no directory to see that a cell's gateways are lost, since the relay hears their silence.
+func (s *Gateway) hasServer(cell int) bool {
 	serves := func(p *cells.Process) bool { return !p.Info.Draining && !s.Relay.Lost(p.Record.Instance) }
-	for cell != s.scope.home() && !slices.ContainsFunc(s.scope.Gateways(cell), serves) {
+	return slices.ContainsFunc(s.scope.Gateways(cell), serves)
+}
+
+// serverOf returns the cell whose gateways serve a cell's stages: the first from that one on that has any.
+func (s *Gateway) serverOf(cell int) int {
+	for cell != s.scope.home() && !s.hasServer(cell) {
 		cell = (cell + 1) % s.scope.Count()
 	}
 	return cell
 }
 
-func (s *Gateway) servedCells() []bool {
+// servedCount is how many cells the gateway serves, from its own backwards.
+func (s *Gateway) servedCount(now clock.Time) int {
 	c := &s.scope
-	served := make([]bool, c.Count())
 	if c.self == nil && c.Count() > 1 {
-		return served
+		return 0
 	}
-	for cell := range served {
-		served[cell] = s.serverOf(cell) == c.home()
+	count := 1
+	for count < c.Count() && !c.Gathering(now) && !s.hasServer(c.behind(count)) {
+		count++
 	}
-	return served
+	return count
 }
 
 // seemsHealthy gives the benefit of the doubt. A gateway that is late itself must not go on to dial its neighbours.
@@ -155,15 +166,14 @@ func (s *Gateway) lenders(now clock.Time) []int {
 // updateCells reports whether the gateway may now serve other holders.
 func (s *Gateway) updateCells(now clock.Time) bool {
 	c := &s.scope
-	changed := c.Update(now)
-	if !changed && c.Count() == 1 {
+	changed, awaits, serves := c.Update(now), s.needsDeal(now), s.servedCount(now)
+	if !changed && awaits == c.awaitsDeal && serves == c.serves {
 		return false
 	}
-	served := s.servedCells()
-	if !changed && slices.Equal(served, c.served) {
-		return false
+	c.awaitsDeal, c.serves, c.served = awaits, serves, make([]bool, c.Count())
+	for back := range serves {
+		c.served[c.behind(back)] = true
 	}
-	c.served = served
 	s.contacts = s.findContacts()
 	return true
 }
@@ -171,13 +181,13 @@ func (s *Gateway) updateCells(now clock.Time) bool {
 // tendScope follows what changes with no word from the directory.
 func (s *Gateway) tendScope(now clock.Time) {
 	c := &s.scope
-	divided := c.Count() > 1
 	changed := s.updateCells(now)
-	if !divided && c.Count() == 1 {
+	if !changed && c.Count() == 1 {
 		return
 	}
-	if lenders := s.lenders(now); !slices.Equal(lenders, c.borrowed) {
-		c.borrowed, changed = lenders, true
+	if c.self != nil && !c.awaitsDeal { // with no cell, it lacks nothing yet
+		lenders := s.lenders(now)
+		c.borrowed, changed = lenders, changed || !slices.Equal(lenders, c.borrowed)
 	}
 	maps.DeleteFunc(c.visited, func(_ int, at clock.Time) bool { return now-at > NewsPatience })
 	for _, l := range s.view.listed {
@@ -213,10 +223,20 @@ func (s *Gateway) release(l *listing) {
 
 // listWanted is for when the scope has changed.
 func (s *Gateway) listWanted(now clock.Time) {
-	unlisted := func(p *cells.Process) bool {
-		return p.Info.Role == roster.Stage && s.scope.wants(p) && !s.view.knows(p.Record.Name)
+	c := &s.scope
+	var unlisted []*cells.Process
+	for cell := range c.Count() {
+		if _, visited := c.visited[cell]; !visited && !c.served[cell] && c.distance(cell) > slices.Max(c.borrowed) {
+			continue
+		}
+		for p := range c.Stages(cell) {
+			if c.wants(p) && !s.view.knows(p.Record.Name) {
+				unlisted = append(unlisted, p)
+			}
+		}
 	}
-	for _, p := range s.scope.Where(unlisted) {
+	slices.SortFunc(unlisted, func(a, b *cells.Process) int { return cmp.Compare(a.Record.Name, b.Record.Name) })
+	for _, p := range unlisted {
 		s.listIfAlike(p.Record, p.Info, now)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/gateway/relay"
+	"fernhollow.example/baton/internal/gateway/steer"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -123,4 +124,38 @@ func (p *process) publishDeal() {
 		}
 	}
 	w.after(renewEvery, publish)
+}
+
+// keepDeal has a gateway read the stored deal of cells, and replace it if no other has meanwhile.
+func (p *process) keepDeal() {
+	w, s := p.world, &p.world.directory
+	if p.dead {
+		return
+	}
+	w.after(steer.DealEvery, p.keepDeal)
+	read := s.deal
+	switch {
+	case p.paused, p == s.hidesDealsFrom, !p.owner.AwaitsDeal() && p.owner.Cell() == 0 && read.Serial == 0: // a small fleet's gateways have nothing to do
+		return
+	case !s.reachable(p):
+		p.turn(p.owner.DealAlone)
+		return
+	}
+	p.turn(func(now clock.Time) {
+		next := p.owner.ReviewDeal(read, now)
+		if next == nil {
+			return
+		}
+		w.after(2*w.latency, func() {
+			if !s.reachable(p) {
+				return
+			}
+			if s.deal.Equal(read) {
+				s.deal, _ = cells.Decode(next().Encode())
+				w.say("%v stores deal %d, of %d cells", p, s.deal.Serial, s.deal.Cells)
+			}
+			stored := s.deal
+			p.turn(func(now clock.Time) { p.owner.ReviewDeal(stored, now) })
+		})
+	})
 }

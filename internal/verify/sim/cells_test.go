@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -168,7 +169,19 @@ func TestFrontDoesNotResumeAStreamThatItsClientHas(t *testing.T) {
 	s.expect(len(c.generations) == 3, "the completion has had %d generations", len(c.generations))
 }
 
-// The newcomer has never heard of the replicas that the others still count.
+// shuffleCells stores a deal that moves half of the fleet. A deal that gateways make moves too few for a test.
+func (s *script) shuffleCells() {
+	last := s.directory.deal
+	next := cells.Deal{Serial: last.Serial + 1, Cells: last.Cells, Seats: maps.Clone(last.Seats)}
+	for _, group := range slices.Sorted(maps.Keys(next.Seats)) {
+		if next.Seats[group] >= 0 && s.chance(0.5) {
+			next.Seats[group] = s.random.IntN(next.Cells)
+		}
+	}
+	s.directory.deal, _ = cells.Decode(next.Encode())
+}
+
+// The newcomer has yet to read the latest deal.
 func TestResumeFindsMovedStateThoughGatewaysDisagreeOnCells(t *testing.T) {
 	for run := range 18 {
 		t.Run(fmt.Sprint(run), func(t *testing.T) {
@@ -180,7 +193,11 @@ func TestResumeFindsMovedStateThoughGatewaysDisagreeOnCells(t *testing.T) {
 			}
 			s.runFor(5 * time.Second)
 			old, newcomer := s.gatewaysOf(run%6 + 1)[0], s.startGateway(6)
+			s.runFor(10 * time.Second)
+			s.directory.hidesDealsFrom = newcomer
+			s.shuffleCells()
 			s.runFor(40 * time.Second)
+			s.expect(old.owner.Deal() != newcomer.owner.Deal(), "the two have the same deal")
 			c := s.streamingVia(old, 100)
 			s.at(c, 1).die(false)
 			c.hangUp(time.Second)
@@ -412,7 +429,9 @@ func TestStreamsKeepTheirHoldersWhenCellsAreDealtAgain(t *testing.T) {
 	for i := range 6 {
 		s.startGateway(6 + i)
 	}
-	s.runFor(45 * time.Second)
+	s.runFor(time.Second)
+	s.shuffleCells()
+	s.runFor(44 * time.Second)
 	elsewhere := 0
 	for _, c := range s.clients {
 		if len(c.via.owner.Peers()) > 6 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -14,17 +15,19 @@ import (
 // registry is the directory. It keeps the rules of package jury and no more: a name is marked, or
 // free, the very moment that they allow.
 type registry struct {
-	world       *world
-	leases      map[string]*lease
-	incarnation uint64
-	epochs      uint64
-	changes     int
-	outages     int
-	grantsFrom  clock.Time // a wiped directory grants nothing for one lease
-	closedUntil clock.Time
-	roll        jury.Roll
-	cuts        []*directoryCut
-	granted     map[string][]*lease // all that there have been, which no wipe erases
+	world          *world
+	leases         map[string]*lease
+	incarnation    uint64
+	epochs         uint64
+	changes        int
+	outages        int
+	grantsFrom     clock.Time // a wiped directory grants nothing for one lease
+	closedUntil    clock.Time
+	roll           jury.Roll
+	deal           cells.Deal
+	hidesDealsFrom *process
+	cuts           []*directoryCut
+	granted        map[string][]*lease // all that there have been, which no wipe erases
 }
 
 type lease struct {
@@ -137,7 +140,7 @@ func (s *registry) wipe() {
 }
 
 func (s *registry) startEmpty() {
-	s.roll, s.closedUntil = jury.Roll{}, 0
+	s.roll, s.closedUntil, s.deal = jury.Roll{}, 0, cells.Deal{}
 	// Incarnations are random numbers, so a later one may well be lower.
 	s.incarnation, s.epochs, s.grantsFrom = s.world.random.Uint64(), 0, s.world.now+s.world.lease
 	clear(s.leases)

@@ -46,6 +46,7 @@ func (p *process) recall(now clock.Time) {
 	}
 	if records := last.court.Listed(); len(records) > 0 {
 		incarnation := records[0].Epoch.Incarnation
+		p.owner.SetDeal(last.owner.Dealt(), now)
 		p.court.Recall(slices.DeleteFunc(records, func(r directory.Record) bool { return r.Name == p.name }), now)
 		p.owner.RecallVacated(last.owner.Vacated())
 		p.visit(jury.Invitation{Incarnation: incarnation, Lease: p.world.lease}, now)

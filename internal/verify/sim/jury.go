@@ -67,6 +67,7 @@ func (p *process) openCourt() {
 	})
 	p.noteExits(p.clock())
 	p.followExits()
+	w.after(0, p.keepDeal)
 	w.after(jury.InviteEvery, p.hostGuests)
 	w.after(recallAfter, func() {
 		if !p.view.seen {

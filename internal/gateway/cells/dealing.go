@@ -1,0 +1,116 @@
+package cells
+
+import (
+	"fmt"
+	"hash/fnv"
+	"math"
+	"time"
+
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// This file decides when the fleet needs a new deal, and who drafts it.
+//
+//   - Any gateway does at once if there are enough stages for another cell, or if it has no seat itself.
+//   - Only the oldest gateway evens the cells out or makes them fewer, once the fleet is still. It remembers best who has
+//     left, and so may return.
+
+// SettleTime is how long the directory must be still before a changed fleet is evened out. That waits for at most maxUnsettled.
+const SettleTime, maxUnsettled = 5 * time.Second, time.Minute
+
+type dealing struct {
+	fleet uint64 // the sum of the members' digests
+	// A process last came or went at stirredAt. dealBy is the latest time to even out a fleet that has changed.
+	stirredAt, dealBy clock.Time
+	// gatheredAt ends the time in which gateways are still coming, which lasts until gatherBy at most.
+	gatheredAt, gatherBy clock.Time
+}
+
+// count adds a member to the fleet, or with -1 takes it away.
+func (l *Layout) count(m *member, sign int, now clock.Time) {
+	if l.fleet == l.deal.Fleet {
+		l.dealBy = now + maxUnsettled
+	}
+	digest := fnv.New64a()
+	fmt.Fprintf(digest, "%q %d %q %q", m.name, m.role, m.host, m.zone)
+	l.fleet += uint64(sign) * digest.Sum64()
+	l.byRole[m.role] += sign
+	l.stirredAt = now
+}
+
+func (l *Layout) noteGateway(now clock.Time) {
+	if l.gatheredAt == clock.Never {
+		l.gatherBy = now + maxUnsettled
+	}
+	if l.Gathering(now) {
+		l.gatheredAt = min(now+SettleTime, l.gatherBy)
+	}
+}
+
+// Gathering reports whether gateways have been coming ever since this one started. It then expects more of them, for
+// the cells that have none. Otherwise the first three of a cold start would each dial the whole fleet.
+func (l *Layout) Gathering(now clock.Time) bool { return now < l.gatheredAt }
+
+// wanted is how many cells the members make, and whether more gateways would make more.
+func (l *Layout) wanted(now clock.Time) (count int, limited bool) {
+	count, all := math.MaxInt, 0
+	for stage := range l.stages {
+		count, all = min(count, l.byRole[stage]/l.size.Peers), all+l.byRole[stage]
+	}
+	count = max(min(count, all/l.size.Stages), 1)
+	if l.Gathering(now) && !l.deal.Limited {
+		return count, false
+	}
+	served := max(l.byRole[gatewayRole]/l.size.Gateways, 1)
+	return min(count, served), served < count
+}
+
+// Outgrown reports whether the fleet has enough for more cells than the deal has.
+func (l *Layout) Outgrown(now clock.Time) bool {
+	count, _ := l.wanted(now)
+	return count > l.Count()
+}
+
+// Seated reports whether the deal has a seat for the process. If not, the next may put it in another cell.
+func (p *Process) Seated() bool { return p.member.seated }
+
+// Draft returns the next deal's, if one is due from a gateway, or else nil.
+func (l *Layout) Draft(self *Process, now clock.Time) *Draft {
+	count, limited := l.wanted(now)
+	d := &Draft{next: Deal{Serial: l.deal.Serial + 1, Limited: limited}, machine: l.size.Machine}
+	switch {
+	case count > l.Count():
+		d.next.Seats = l.deal.Seats // also for those that this gateway has never seen
+	case !self.Seated():
+		count, d.next.Seats, d.next.Limited, d.onlyNewcomers = l.Count(), l.deal.Seats, l.deal.Limited, true
+	case l.isUneven(count, limited) && now >= min(l.stirredAt+SettleTime, l.dealBy) && l.isOldest(self):
+		d.next.Fleet = l.fleet
+	default:
+		return nil
+	}
+	if count > 1 {
+		d.next.Cells = count
+		for _, m := range l.members {
+			d.members = append(d.members, *m)
+		}
+	}
+	return d
+}
+
+// isUneven is false for a small fleet, whatever comes and goes. So that never stores a deal.
+func (l *Layout) isUneven(count int, limited bool) bool {
+	return count != l.Count() || limited != l.deal.Limited || count > 1 && l.fleet != l.deal.Fleet
+}
+
+func (l *Layout) isOldest(self *Process) bool {
+	own := self.Record
+	for _, c := range l.cells {
+		for _, p := range c.gateways {
+			// A name that a guest has made up has the number 0.
+			if number := p.Record.Epoch.Number; number > 0 && (number < own.Epoch.Number || number == own.Epoch.Number && p.Record.Name < own.Name) {
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/gateway/cells"
+)
+
+// eightCells has stages for eight cells, each with six of them, and no gateway yet.
+func eightCells(t *testing.T) *script {
+	t.Helper()
+	t.Parallel()
+	return newScript(t, func(s *setup) {
+		s.stages, s.replicas, s.gateways, s.cellSize = 2, 24, 0, cells.Size{Stages: 6, Peers: 3, Gateways: 2}
+	})
+}
+
+// longestList runs for some time, and returns the most stages that any gateway has listed at once.
+func (s *script) longestList(over time.Duration) (most int) {
+	s.runUntil(over, func() bool {
+		for _, p := range s.liveGateways() {
+			most = max(most, len(p.owner.Peers()))
+		}
+		return false
+	})
+	return most
+}
+
+func (s *script) expectOneDeal() {
+	s.t.Helper()
+	for _, p := range s.liveGateways() {
+		s.expect(p.owner.Dealt().Equal(s.directory.deal) && p.owner.Stats().Cells == 8, "%v has %+v", p, p.owner.Dealt())
+	}
+}
+
+func TestNoGatewayOfAColdStartListsMoreThanItsCell(t *testing.T) {
+	s := eightCells(t)
+	most := 0
+	for i := range 16 {
+		s.startGateway(i)
+		most = max(most, s.longestList(600*time.Millisecond))
+	}
+	most = max(most, s.longestList(2*cells.SettleTime))
+	s.expect(most == 6, "measured: a gateway listed %d stages", most)
+	s.expectOneDeal()
+}
+
+func TestAGatewayThatWaitsForItsNameListsNothing(t *testing.T) {
+	s := eightCells(t)
+	for i := range 16 {
+		s.startGateway(i)
+	}
+	s.runFor(2 * cells.SettleTime)
+	waiting := s.startGateway(0)
+	s.runFor(2 * time.Second)
+	s.expect(len(waiting.owner.Peers()) == 0, "measured: it lists %d stages", len(waiting.owner.Peers()))
+	s.liveGateways()[0].die(false)
+	s.await("its name", waiting.hasItsName)
+	s.expect(s.longestList(time.Second) == 6 && len(waiting.owner.Peers()) == 6, "it lists %d stages", len(waiting.owner.Peers()))
+}
+
+func TestAFewGatewaysComeToUseAllStages(t *testing.T) {
+	s := eightCells(t)
+	gateway := s.startGateway(0)
+	s.runFor(cells.SettleTime + time.Second)
+	s.expect(len(gateway.owner.Peers()) == 48 && gateway.owner.Cell() == 0, "it lists %d stages", len(gateway.owner.Peers()))
+}
+
+func TestTheDealOutlastsTheDirectory(t *testing.T) {
+	for name, fault := range map[string]func(*script){
+		"a wipe": func(s *script) { s.directory.wipe() },
+		"a gateway restarts in an outage": func(s *script) {
+			s.directory.outage()
+			s.liveGateways()[3].die(false)
+			s.startGateway(3)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := eightCells(t)
+			for i := range 16 {
+				s.startGateway(i)
+			}
+			s.runFor(2 * cells.SettleTime)
+			s.shuffleCells() // so that no gateway could work it out
+			s.runFor(2 * cells.SettleTime)
+			before := s.gateway().owner.Deal()
+			fault(s)
+			s.runFor(2 * cells.SettleTime)
+			s.expectOneDeal()
+			s.expect(!slices.ContainsFunc(s.liveGateways(), func(p *process) bool { return p.owner.Deal() != before }), "the cells have changed")
+		})
+	}
+}
+
+func TestAGatewayWithNoDirectoryDividesAFleetAlone(t *testing.T) {
+	s := eightCells(t)
+	gateway := s.startGateway(0)
+	s.directory.hidesDealsFrom = gateway
+	s.await("its name", gateway.hasItsName)
+	s.runFor(100 * time.Millisecond)
+	s.directory.outage()
+	s.directory.hidesDealsFrom = nil
+	s.runFor(time.Second)
+	s.expect(len(gateway.owner.Peers()) == 6, "it lists %d stages", len(gateway.owner.Peers()))
+}
