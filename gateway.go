@@ -233,6 +233,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	})
 	g.recallControls()
 	go g.keepTradingControls()
+	go g.keepDeal()
 	starting, started := context.WithCancel(ctx)
 	defer started()
 	go g.hostGuests(starting)
@@ -294,7 +295,7 @@ func (g *Gateway) watch(ctx context.Context) error {
 func (g *Gateway) awaitStages(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, steer.FirstAnswerTime)
 	defer cancel()
-	g.process.Node.Until(ctx, func(clock.Time) bool { return g.owner.Settled() })
+	g.process.Node.Until(ctx, func(clock.Time) bool { return !g.owner.AwaitsDeal() && g.owner.Settled() })
 }
 
 // whyUnreachable puts the cause of a failed dial into words for operators.
