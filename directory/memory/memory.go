@@ -26,7 +26,8 @@ type Directory struct {
 	controls []byte
 
 	books       map[string]directory.StoredBook
-	bookVersion int64 // the last one given
+	bookVersion int64             // the last one given
+	deals       map[string]string // by version
 }
 
 // watcher is one call of Watch. Its queue has no limit: it grows only while apply is blocked.
@@ -45,6 +46,7 @@ func New(length time.Duration) *Directory {
 		lease:    length,
 		epoch:    directory.Epoch{Incarnation: rand.Uint64()},
 		holders:  map[string]*lease{},
+		deals:    map[string]string{},
 		watchers: map[*watcher]struct{}{},
 		books:    map[string]directory.StoredBook{},
 	}

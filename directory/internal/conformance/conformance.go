@@ -32,6 +32,7 @@ func Run(t *testing.T, dir directory.Directory, lease time.Duration) {
 		"bad records are refused":             suite.badRecords,
 		"a stale swap of controls fails":      suite.swapControls,
 		"a stale swap of a book fails":        suite.swapBooks,
+		"a stale swap of a deal fails":        suite.swapDeals,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

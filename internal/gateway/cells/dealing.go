@@ -71,6 +71,12 @@ func (l *Layout) Outgrown(now clock.Time) bool {
 	return count > l.Count()
 }
 
+// Provisional reports whether cells may soon have more gateways: because those are still coming, or because the
+// deal counted on some that have not, and cells will be fewer.
+func (l *Layout) Provisional(now clock.Time) bool {
+	return l.deal.Fleet == 0 && l.byRole[gatewayRole] < l.Count()*l.size.Gateways || l.Gathering(now)
+}
+
 // Seated reports whether the deal has a seat for the process. If not, the next may put it in another cell.
 func (p *Process) Seated() bool { return p.member.seated }
 

@@ -27,7 +27,7 @@ func (s *Gateway) outsideJurors() (jurors []link.Peer) {
 }
 
 func (s *Gateway) introduceJurors(holders []*listing, now clock.Time) {
-	if s.scope.Gathering(now) { // the cell may yet get gateways of its own, and an outsider would keep its seat
+	if s.scope.Provisional(now) { // the cell may yet get more gateways, and an outsider would keep its seat
 		return
 	}
 	jurors := s.outsideJurors()

@@ -17,17 +17,6 @@ func eightCells(t *testing.T) *script {
 	})
 }
 
-// longestList runs for some time, and returns the most stages that any gateway has listed at once.
-func (s *script) longestList(over time.Duration) (most int) {
-	s.runUntil(over, func() bool {
-		for _, p := range s.liveGateways() {
-			most = max(most, len(p.owner.Peers()))
-		}
-		return false
-	})
-	return most
-}
-
 func (s *script) expectOneDeal() {
 	s.t.Helper()
 	for _, p := range s.liveGateways() {
@@ -40,9 +29,9 @@ func TestNoGatewayOfAColdStartListsMoreThanItsCell(t *testing.T) {
 	most := 0
 	for i := range 16 {
 		s.startGateway(i)
-		most = max(most, s.longestList(600*time.Millisecond))
+		most = max(most, s.mostListed(600*time.Millisecond))
 	}
-	most = max(most, s.longestList(2*cells.SettleTime))
+	most = max(most, s.mostListed(2*cells.SettleTime))
 	s.expect(most == 6, "measured: a gateway listed %d stages", most)
 	s.expectOneDeal()
 }
@@ -58,7 +47,7 @@ func TestAGatewayThatWaitsForItsNameListsNothing(t *testing.T) {
 	s.expect(len(waiting.owner.Peers()) == 0, "measured: it lists %d stages", len(waiting.owner.Peers()))
 	s.liveGateways()[0].die(false)
 	s.await("its name", waiting.hasItsName)
-	s.expect(s.longestList(time.Second) == 6 && len(waiting.owner.Peers()) == 6, "it lists %d stages", len(waiting.owner.Peers()))
+	s.expect(s.mostListed(time.Second) == 6 && len(waiting.owner.Peers()) == 6, "it lists %d stages", len(waiting.owner.Peers()))
 }
 
 func TestAFewGatewaysComeToUseAllStages(t *testing.T) {
