@@ -33,6 +33,7 @@ import (
 //	deal-sums/VERSION a digest of that, so that a gateway can ask whether it has changed
 //	drained/NAME      the epoch of the name's last holder that drained
 //	names/NAME        a storedRecord; the revision that created it, plus its lift, is the epoch's number
+//	notes/NAME        "INSTANCE NOTE", which no watch follows; deleted with the name
 //	beats/NAME#TOKEN  the heartbeat: "LEASE LOAD", with the lease in nanoseconds
 //	  ...TOKEN.KEY    one that has replaced it; with a jury, "RIDEOUT LOAD LEASE JUROR,JUROR"
 //	  ...KEY.marked   what the reaper leaves of one with a jury. Nobody renews it, and its lease is the ride-out time
