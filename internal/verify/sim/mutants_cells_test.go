@@ -14,7 +14,7 @@ var cellsMutants = []policyMutant{
 		{"gateway/steer/scope.go", " && !s.Relay.Lost(p.Record.Instance)", ""},
 	}},
 	{"visits to other cells", "TestResumeFindsItsStateThoughThatCellsGatewaysDeclineIt", []patch{
-		{"gateway/steer/scope.go", "return visited || c.uses(p)", "return visited && false || c.uses(p)"},
+		{"gateway/steer/scope.go", "return visited || !c", "return visited && false || !c"},
 	}},
 	{"a wide search after another deal", "TestResumeFindsMovedStateThoughGatewaysDisagreeOnCells", []patch{
 		{"gateway/steer/search.go", "s.widenVisit(g, now)", ""},
