@@ -21,13 +21,13 @@ func revisionsOf(t *testing.T, requests []*pb.TxnRequest, givesUp int) []int64 {
 	open := make(chan struct{})
 	b := &batcher{admit: func() (func(), error) { <-open; return func() {}, nil }}
 	revision := int64(0)
-	apply := func(_ context.Context, whole *pb.TxnRequest) (*pb.TxnResponse, error) {
+	apply := func(ctx context.Context, whole *pb.TxnRequest) (*pb.TxnResponse, error) {
 		revision++
 		reply := &pb.TxnResponse{Header: &pb.ResponseHeader{Revision: revision}}
 		for range whole.Success {
 			reply.Responses = append(reply.Responses, &pb.ResponseOp{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: &pb.TxnResponse{}}})
 		}
-		return reply, nil
+		return reply, ctx.Err()
 	}
 	revisions := make([]int64, len(requests))
 	for i, request := range requests {

@@ -47,7 +47,7 @@ func newWatcher(follows *watcher) *watcher {
 }
 
 // watch brings a fleet in batches, in an order of its own.
-func watch(f fleet, seed uint64) *watcher { return newWatcher(nil).see(f, seed) }
+func watch(f fleet) *watcher { return newWatcher(nil).see(f, 1) }
 
 func (w *watcher) see(f fleet, seed uint64) *watcher {
 	names := slices.Sorted(maps.Keys(f))
@@ -132,7 +132,7 @@ func TestNumberOfCells(t *testing.T) {
 		"few gateways":        {newFleet(500, 125, 7, packed), 2},
 		"few of a last stage": {short, 3},
 	} {
-		if got := watch(c.fleet, 1).Count(); got != c.want {
+		if got := watch(c.fleet).Count(); got != c.want {
 			t.Errorf("%s: %d cells, want %d", name, got, c.want)
 		}
 	}
@@ -147,7 +147,7 @@ func TestCellsAreEvenAndAllGatewaysAgree(t *testing.T) {
 		"scheduled at random": newFleet(500, 250, 84, func(_, _ int) int { return random.IntN(250) }),
 		"three large hosts":   newFleet(500, 3, 84, func(replica, _ int) int { return replica }),
 	} {
-		w := watch(f, 1)
+		w := watch(f)
 		if moved := newWatcher(w).see(f, 2).movedSince(w.cells()); moved > 0 {
 			t.Errorf("%s: two gateways disagree on %d processes", name, moved)
 		}
@@ -173,7 +173,7 @@ func TestCellsAreEvenAndAllGatewaysAgree(t *testing.T) {
 
 func TestLossOfAZoneAndItsReturnMoveNobody(t *testing.T) {
 	f := newFleet(500, 125, 84, packed)
-	w := watch(f, 1)
+	w := watch(f)
 	before := w.cells()
 	maps.DeleteFunc(f, func(_ string, info roster.Info) bool { return info.Zone != "z1" })
 	for range 2 {
@@ -199,7 +199,7 @@ func TestLossOfAZoneAndItsReturnMoveNobody(t *testing.T) {
 }
 
 func TestNewMachinesMoveFewOthers(t *testing.T) {
-	w := watch(newFleet(500, 125, 84, packed), 1)
+	w := watch(newFleet(500, 125, 84, packed))
 	var moves []int
 	for machine := 125; machine < 145; machine++ {
 		before, count := w.cells(), w.Count()
@@ -221,7 +221,7 @@ func TestNewMachinesMoveFewOthers(t *testing.T) {
 
 func TestAForgottenProcessIsInACellThatExists(t *testing.T) {
 	f := newFleet(80, 20, 16, packed)
-	w := watch(f, 1)
+	w := watch(f)
 	kept := slices.Collect(w.Stages(1))[0]
 	delete(f, first)
 	for name := range f {
@@ -235,7 +235,7 @@ func TestAForgottenProcessIsInACellThatExists(t *testing.T) {
 
 func TestAGatewayThatStartsAfterALossHasTheSameCellsAndMovesNobody(t *testing.T) {
 	f := newFleet(500, 125, 84, packed)
-	old := watch(f, 1)
+	old := watch(f)
 	before := old.cells()
 	maps.DeleteFunc(f, func(_ string, info roster.Info) bool { return info.Zone == "z1" })
 	young, name := newWatcher(old).see(f, 2), roster.GatewayName(84)
@@ -274,7 +274,7 @@ func TestTheFirstGatewaysGetOneCellEachUntilNoMoreCome(t *testing.T) {
 }
 
 func TestASmallFleetStoresNoDeal(t *testing.T) {
-	if deal := watch(newFleet(79, 20, 16, packed), 1).Dealt(); deal.Serial != 0 {
+	if deal := watch(newFleet(79, 20, 16, packed)).Dealt(); deal.Serial != 0 {
 		t.Errorf("it has %+v", deal)
 	}
 }
