@@ -66,6 +66,10 @@ func TestOnlyEventsOfItsOwnStagesRebuildAGatewaysView(t *testing.T) {
 	if f.restart(f.farStage()) {
 		t.Error("it rebuilt its view for a stage of another cell")
 	}
+	other := f.scope.Find(roster.GatewayName(5)).Record
+	if f.Apply([]directory.Change{{Record: other}}, f.now); !f.view.hosts[""] {
+		t.Error("it rebuilt its view for a gateway's record that changes nothing")
+	}
 	own := f.view.listed[0]
 	if !f.restart(own.Name) || slices.Contains(f.view.listed, own) {
 		t.Error("it kept a stage of its own that had restarted")
