@@ -6,7 +6,8 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// This file finds out whether bulk data fills the machine's cable. Small frames on other links then wait behind it.
+// This file finds out whether bulk data fills the machine's cable. All of it then goes in flights, so that small frames
+// on other links do not wait long behind it.
 
 const (
 	// A session is in a burst from when it has burstBytes unacknowledged until it has under sampleBytes.
@@ -16,10 +17,7 @@ const (
 )
 
 // cable is what a table's bursts have shown.
-type cable struct {
-	windowTime time.Duration // the longest since thinUntil last passed
-	thinUntil  clock.Time
-}
+type cable struct{ thinUntil clock.Time }
 
 // burst times a session's acknowledgements while it has much to send.
 type burst struct {
@@ -53,16 +51,6 @@ func (s *Session) noteAcked(bytes int, now clock.Time) {
 
 func (c *cable) add(windowTime time.Duration, now clock.Time) {
 	if windowTime >= thinWindow {
-		c.windowTime, c.thinUntil = max(c.crowding(now), windowTime), now+thinMemory
+		c.thinUntil = now + thinMemory
 	}
 }
-
-func (c *cable) crowding(now clock.Time) time.Duration {
-	if now >= c.thinUntil {
-		return 0
-	}
-	return c.windowTime
-}
-
-// Crowding is how long a frame may wait behind bulk data, if the cable has been measured to be thin. It is otherwise 0.
-func (t *Table) Crowding(now clock.Time) time.Duration { return t.cable.crowding(now) }

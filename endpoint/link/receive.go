@@ -112,6 +112,7 @@ func (s *Session) readHeader(frame []byte) (h header, body []byte, ok bool) {
 
 func (s *Session) takeHeader(h *header, now clock.Time) {
 	s.heardAt, s.failures = now, 0
+	s.arrived++
 	s.offset.add(h, s.spokeAt, now)
 	if h.sentAt > s.nonce {
 		s.nonce, s.nonceAt = h.sentAt, now

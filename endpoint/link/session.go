@@ -67,6 +67,7 @@ type Session struct {
 	roundTrips  roundTrips
 	queueing    queueing
 	gaps        int // see Network.Gaps
+	arrived     int // see Arrivals
 	provenUntil clock.Time
 	promised    clock.Time // the end of the longest proof that we gave, by our clock
 	held        [][]byte   // frames that wait for a proof
@@ -212,11 +213,11 @@ func (s *Session) patience() time.Duration {
 	return minStall + min(s.Margin(), 2*maxRoundTrip)
 }
 
-// LostPackets reports whether the network has lost any from the peer since the last call.
-func (s *Session) LostPackets() bool {
-	before := s.gaps
-	s.gaps = s.table.network.Gaps(s.conn)
-	return s.gaps > before
+// Arrivals returns how many frames have come from the peer since the last call, and whether the network has lost a packet of its.
+func (s *Session) Arrivals() (frames int, lost bool) {
+	frames, before := s.arrived, s.gaps
+	s.arrived, s.gaps = 0, s.table.network.Gaps(s.conn)
+	return frames, s.gaps > before
 }
 
 // Margin is what a deadline should allow for the session's delays.

@@ -78,9 +78,7 @@ type Report struct {
 	Halting bool
 	// Lapsing means that its lease is running out.
 	Lapsing bool
-	// Crowding is as in link.Table.
-	Crowding time.Duration
-	Batch    BatchLoad
+	Batch   BatchLoad
 }
 
 // Committed is the memory that no new work can have.
@@ -141,9 +139,9 @@ func (m *Report) fields(c *codec.Codec) {
 	if batch {
 		m.Batch.fields(c)
 	}
-	crowded, heavy := m.Crowding > 0, m.Extras != 0 || m.Longest != 0
+	heavy := m.Extras != 0 || m.Longest != 0
 	loading := m.Loads > 0 || m.Read > 0
-	c.Flags(&m.Diskless, &crowded, &heavy, &loading)
+	c.Flags(&m.Diskless, &heavy, &loading)
 	if loading {
 		c.Span(&m.Loads)
 		c.Span(&m.Read)
@@ -151,9 +149,6 @@ func (m *Report) fields(c *codec.Codec) {
 	if heavy {
 		c.Int64(&m.Extras)
 		c.Int64(&m.Longest)
-	}
-	if crowded {
-		c.Span(&m.Crowding)
 	}
 }
 

@@ -46,11 +46,6 @@ func (d *Detector) noteLinks(h *Holder, now clock.Time) {
 // age brings a link up to date, and reports whether it can be forgotten.
 func (d *Detector) age(from *Holder, l *deadLink, now clock.Time) (over bool) {
 	doubt := max(d.stretch(from, 0), d.stretch(l.to, 0))
-	// Only the end that sends bulk data knows that it fills the cable, and the other's frames wait too.
-	// Each end has allowed for its own data before it reports.
-	if !slices.Contains(l.to.Report.Unheard, from.Instance) {
-		doubt = max(doubt, l.to.domain.crowding()-from.Report.Crowding)
-	}
 	switch {
 	case from.suspect || l.to.suspect || from.down || l.to.down:
 		l.since, l.seenAt = now+certainAfter, 0 // a silent end explains it, also for a moment after it is back

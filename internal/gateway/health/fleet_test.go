@@ -38,8 +38,8 @@ func newFleet() (*Detector, []*Holder) {
 
 // strainMachines makes so many machines strained for good, from the first.
 func (d *Detector) strainMachines(count int) {
-	d.strain = strain{machines: machineCount, strained: count}
+	d.strain = strain{machines: machineCount, strained: count, late: time.Duration(count) * time.Second}
 	for _, m := range d.domains[:count] {
-		m.strained, m.strainedUntil = true, clock.Never
+		m.lateness = lateness{longest: time.Second, until: clock.Never, counted: time.Second}
 	}
 }

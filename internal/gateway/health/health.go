@@ -113,10 +113,9 @@ type domain struct {
 	lastHeard         *Holder
 	inquiry           *inquiry   // the latest
 	timedAt           clock.Time // when it last sent a heartbeat, or answered a poll for another's sake
-	strained          bool       // at the latest count
 	stalledUntil      clock.Time // see getsMoreCPU
-	strainedUntil     clock.Time
-	lossAt            clock.Time // when a packet of its was last lost
+	lateness          lateness
+	loss              lossRate
 	delayedAt         clock.Time // see judgeNetwork
 	queuedAt          clock.Time // since when its reports have been gathered to see whether it is starved, or 0
 	returningUntil    clock.Time // see judgeReturn

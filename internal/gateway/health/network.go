@@ -16,15 +16,15 @@ const (
 	lossMemory = 15 * time.Second
 )
 
-// judgeNetwork takes a holder's report. A link that the machine's own work fills would fill anywhere.
+// judgeNetwork takes a holder's report.
 func (d *Detector) judgeNetwork(h *Holder, now clock.Time) {
 	m := h.domain
-	if !d.machines || now-m.delayedAt < d.config.Permit || !d.delayed(h) {
+	if !d.machines || now-m.delayedAt < d.config.Permit || !d.delayed(h, now) {
 		return
 	}
-	m.delayedAt, m.strainedUntil = now, max(m.strainedUntil, now+lateMemory)
+	m.delayedAt = now
 	m.prolong(now)
-	if m.delays.Take(now) || m.crowding() > 0 {
+	if m.delays.Take(now) {
 		return
 	}
 	clean := func(other *Holder) bool {
@@ -36,7 +36,12 @@ func (d *Detector) judgeNetwork(h *Holder, now clock.Time) {
 	}
 }
 
-func (d *Detector) delayed(h *Holder) bool {
+func (d *Detector) delayed(h *Holder, now clock.Time) bool {
+	m := h.domain
+	return m.loss.lastAt > m.delayedAt && m.loss.heavy(now) || d.heldUp(h)
+}
+
+func (d *Detector) heldUp(h *Holder) bool {
 	s := h.Link.Session()
-	return h.domain.lossAt > h.domain.delayedAt || s != nil && s.HeldUp(ReportEvery(d.config.Permit))
+	return s != nil && s.HeldUp(ReportEvery(d.config.Permit))
 }

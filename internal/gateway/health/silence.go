@@ -42,6 +42,7 @@ type silence struct {
 	dialedAt    clock.Time
 	bridgeAt    clock.Time // the earliest for the next try
 	polls       int
+	delay       Delay
 }
 
 // Closed takes the end of a holder's session.
@@ -144,10 +145,13 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 		// The first loss may be what holds the answer up. Only the packets that came behind it show that.
 		h.noteLoss(now)
 	}
-	if d.outdated(h, now) && d.timedOut(h, now) {
+	h.inquiry.needed = h.inquiry.dialsNeeded()
+	if d.outdated(h, now) && d.lacks(h, now) == forNothing {
 		h.reopen(now)
 	}
-	h.Revoke, h.likelyLost = d.timedOut(h, now), d.likelyLost(h, now)
+	wait := d.lacks(h, now)
+	h.Revoke, h.likelyLost = wait == forNothing, d.likelyLost(h, now)
+	h.noteWait(wait, now)
 	if h.Revoke {
 		h.noteRevoke(now)
 	}
@@ -160,42 +164,4 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 	if !d.bridge(h, now) {
 		d.redial(h, now)
 	}
-}
-
-// timedOut reports whether a suspect is to lose its work.
-func (d *Detector) timedOut(h *Holder, now clock.Time) bool {
-	// Silence means nothing while the gateway has no lease to speak under.
-	leased := d.links.LeasedFor(now)
-	if h.unanswered < d.answerTime(h) || min(h.Link.Silence(now), leased) < d.timeout(h) || d.mayAwaitGateway(h, now) {
-		return false
-	}
-	lost := d.unreached(h, now) || min(d.cutFor(h, now), leased) >= max(d.strain.stretch(cutTime), handshakeTrips*d.queueing)
-	return lost && (h.Link.Running() == 0 || d.HasPeer(h))
-}
-
-// timeout is the least silence that costs a holder its work. It allows for what would hold a witness up too.
-func (d *Detector) timeout(h *Holder) time.Duration {
-	timeout := d.Permit(h)
-	if h.Link.Session().Connecting() {
-		timeout *= 2 // a handshake takes several round trips
-	}
-	if lossAt := h.domain.lossAt; lossAt > 0 && h.suspectedAt-lossAt < cutTime {
-		timeout = max(timeout, cutTime)
-	}
-	timeout = max(timeout, h.domain.crowding())
-	// Later strain is no excuse, since the work of lost machines causes it. On one machine it is all the same strain.
-	if q := h.inquiry; d.machines && q.finding() == link.Unreached {
-		return min(q.strain.stretch(timeout), d.stretch(h, timeout))
-	}
-	return d.stretch(h, timeout)
-}
-
-// crowding is how long heartbeats may wait behind the bulk data that a machine is sending.
-func (m *domain) crowding() (longest time.Duration) {
-	for _, h := range m.holders {
-		if !h.down {
-			longest = max(longest, h.Report.Crowding)
-		}
-	}
-	return min(longest, maxPermit)
 }

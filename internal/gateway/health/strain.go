@@ -7,26 +7,50 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// This file measures how much of the fleet is strained: its answers do come, but late, or it loses packets.
-// Witnesses are then late too, and moving work would make things worse. So timeouts stretch with the share
-// of strained machines, as in Lifeguard (Dadgar, Phillips and Currey, 2018). Silent machines do not count.
+// This file measures how much of the fleet is strained: its answers do come, but late. Witnesses are then late too,
+// and moving work would make things worse. So timeouts stretch with the share of strained machines, as in Lifeguard
+// (Dadgar, Phillips and Currey, 2018), and by how late those have been. Silent machines are not strained.
 
 const (
 	// maxTimeout is about when TCP sends a packet for the fifth time.
 	maxTimeout = 3 * time.Second
-	// A machine counts as strained for lateMemory after a late answer or a lost packet.
+	// A machine counts as strained for lateMemory after a late answer.
 	lateMemory = time.Second
+	// When all machines are late, the next answer may be lateTail times as late as theirs were.
+	lateTail = 8
 )
 
-// strain counts the machines whose answers have lately been timed, and those of them that are strained.
-type strain struct{ machines, strained int }
+// lateness is a machine's recent late answers.
+type lateness struct {
+	longest time.Duration
+	until   clock.Time
+	// At the latest count, it was strained if it counted as late by any time.
+	counted time.Duration
+}
+
+func (l *lateness) add(late time.Duration, now clock.Time) {
+	if now >= l.until {
+		l.longest = 0
+	}
+	l.longest, l.until = max(l.longest, late), max(l.until, now+min(max(late, lateMemory), maxTimeout))
+}
+
+// strain counts all machines and the strained ones, and adds up how late those were.
+type strain struct {
+	machines, strained int
+	late               time.Duration
+}
 
 func (s strain) widespread() bool { return 2*s.strained > s.machines }
 
-// stretch goes by the cube of the share: a few machines cost little, and half of them make a timeout four times as long.
+// stretch goes by the cube of the share, so a few machines cost little.
 func (s strain) stretch(timeout time.Duration) time.Duration {
-	share := float64(s.strained) / float64(max(s.machines, 1))
-	return timeout + time.Duration(share*share*share*float64(max(maxTimeout-timeout, 0)))
+	if s.strained == 0 {
+		return timeout
+	}
+	share := float64(s.strained) / float64(s.machines)
+	longest := min(lateTail*s.late/time.Duration(s.strained), maxTimeout)
+	return timeout + time.Duration(share*share*share*float64(max(longest-timeout, 0)))
 }
 
 // stretch returns a timeout for evidence against a holder, which its own machine's strain does not lengthen.
@@ -36,8 +60,8 @@ func (d *Detector) stretch(h *Holder, timeout time.Duration) time.Duration {
 
 func (d *Detector) strainBeside(h *Holder) strain {
 	others := d.strain
-	if h.domain.strained {
-		others.strained--
+	if l := &h.domain.lateness; l.counted > 0 {
+		others.strained, others.late = others.strained-1, others.late-l.counted
 	}
 	return others
 }
@@ -45,14 +69,20 @@ func (d *Detector) strainBeside(h *Holder) strain {
 func (h *Holder) late() bool { return h.suspect && !h.down }
 
 func (d *Detector) countStrain(now clock.Time) {
-	d.strain = strain{}
+	d.strain = strain{machines: len(d.domains)}
 	for _, m := range d.domains {
-		m.strained = now < m.strainedUntil || m.strained && slices.ContainsFunc(m.holders, (*Holder).late)
-		if m.strained {
-			d.strain.strained++
+		l, was := &m.lateness, m.lateness.counted
+		l.counted = 0
+		if now < l.until {
+			l.counted = l.longest
+		} else if was > 0 && slices.ContainsFunc(m.holders, (*Holder).late) {
+			l.counted = was
 		}
-		if m.strained || now-m.timedAt < lateMemory {
-			d.strain.machines++
+		if m.loss.heavy(now) {
+			l.counted = max(l.counted, resendTime)
+		}
+		if l.counted > 0 {
+			d.strain.strained, d.strain.late = d.strain.strained+1, d.strain.late+l.counted
 		}
 	}
 }
@@ -64,19 +94,16 @@ func (d *Detector) noteStrain(h *Holder, now clock.Time) {
 	}
 	d.noteReturn(h, now)
 	h.noteLoss(now)
+	if d.machines && d.heldUp(h) {
+		s := h.Link.Session()
+		h.domain.lateness.add(s.Queueing()+s.Quickest(), now)
+	}
 }
 
 // noteReturn takes the end of a silence. Less than a whole permit of it does not count, since the work
 // that a lost machine leaves makes survivors that late.
 func (d *Detector) noteReturn(h *Holder, now clock.Time) {
-	if late := now - h.suspectedAt; h.suspect && !h.down && late > d.config.Permit/4 {
-		h.domain.strainedUntil = max(h.domain.strainedUntil, now+min(max(late, lateMemory), maxTimeout))
-	}
-}
-
-// noteLoss asks the kernel whether packets from the holder have been lost.
-func (h *Holder) noteLoss(now clock.Time) {
-	if s := h.Link.Session(); s != nil && s.Connected() && s.LostPackets() {
-		h.domain.lossAt = now
+	if late := now - h.suspectedAt; h.late() && late > d.config.Permit/4 {
+		h.domain.lateness.add(late+d.Permit(h)/4, now)
 	}
 }

@@ -47,11 +47,11 @@ func TestLaterTroubleDoesNotExcuseASilentMachine(t *testing.T) {
 	for _, h := range holders[:2] {
 		h.Link, h.suspect, h.unanswered, h.inquiry = silentLink{since: start}, true, d.config.Permit, q
 	}
-	if d.timedOut(first, start+100*time.Millisecond) {
+	if d.lacks(first, start+100*time.Millisecond) == forNothing {
 		t.Fatal("it lost its work within a permit")
 	}
 	d.strainMachines(machineCount)
-	if later := start + 250*time.Millisecond; !d.timedOut(first, later) || !d.timedOut(neighbour, later) {
+	if later := start + 250*time.Millisecond; d.lacks(first, later) != forNothing || d.lacks(neighbour, later) != forNothing {
 		t.Error("the machine kept its work, though the others had answered while it was silent")
 	}
 	d.Heard(holders[2], new(wire.Report), start+time.Second)

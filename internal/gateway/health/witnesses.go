@@ -15,6 +15,8 @@ import (
 const (
 	// witnessCount is how many are asked about each suspect.
 	witnessCount = 2
+	// maxDials is the most dials that they make at once, for a machine that loses packets.
+	maxDials = 8
 	// candidateCount is how many machines are polled to find them, so that some answer if a third are lost.
 	candidateCount = 4
 	// handshakeTrips is the round trips of a new connection: for TCP, the cluster's key and the hello.
@@ -33,6 +35,8 @@ type inquiry struct {
 	freshAt, doubtedAt clock.Time
 	refutedBy          clock.Time // when a witness that reaches the suspect will have said so
 	strain             strain     // at askedAt
+	rounds             int        // of questions
+	needed             int        // see dialsNeeded
 	questions          []*link.Question
 	witnesses          []*Holder        // by question
 	beside             []*link.Question // about a neighbour, since the suspect may have exited alone
@@ -49,7 +53,20 @@ func (q *inquiry) finding() link.Finding {
 	case q.again != nil && q.again.Finding == link.Reached:
 		return link.Reached
 	}
-	return findingOf(q.questions)
+	if found := findingOf(q.questions); found != link.Unreached || q.misses() >= q.needed {
+		return found
+	}
+	return link.Unanswered
+}
+
+// misses counts the dials that have failed.
+func (q *inquiry) misses() (count int) {
+	for _, question := range q.questions {
+		if question.Finding == link.Unreached {
+			count++
+		}
+	}
+	return count
 }
 
 func findingOf(questions []*link.Question) (found link.Finding) {
@@ -120,7 +137,7 @@ func (d *Detector) outdated(h *Holder, now clock.Time) bool {
 // reopen has witnesses asked again.
 func (h *Holder) reopen(now clock.Time) {
 	q := h.inquiry
-	*q = inquiry{suspect: h, openedAt: q.openedAt, freshAt: now, doubtedAt: now, refutedBy: q.refutedBy}
+	*q = inquiry{suspect: h, openedAt: q.openedAt, freshAt: now, doubtedAt: now, refutedBy: q.refutedBy, needed: q.needed}
 }
 
 // lacksWitness reports whether an inquiry waits to hear one: to ask it, or to show that the gateway is not cut off.
@@ -136,8 +153,17 @@ func (d *Detector) lacksWitness(h *Holder, now clock.Time) bool {
 // everything is late asks few.
 func (d *Detector) questionDue(h *Holder, now clock.Time) bool {
 	q, permit := h.inquiry, d.Permit(h)
-	if q.finding() != link.Unanswered || now-q.askedAt < permit*time.Duration(len(q.questions))/witnessCount {
+	switch q.finding() {
+	case link.Unreached:
 		return false
+	case link.Reached: // it may have been lost since
+		if now-q.askedAt < permit+q.askedAt-q.openedAt {
+			return false
+		}
+	case link.Unanswered:
+		if q.misses() < len(q.questions) && now-q.askedAt < permit*time.Duration(q.rounds) {
+			return false
+		}
 	}
 	return h.Link.Silence(now)+permit >= d.timeout(h) && d.witnesses(h).last > max(q.freshAt, q.askedAt)
 }
@@ -155,14 +181,23 @@ func (d *Detector) askWitnesses(h *Holder, now clock.Time) {
 	slices.SortStableFunc(witnesses, func(a, b *Holder) int { return distance(b, h) - distance(a, h) })
 	suspect := h.Link.Session()
 	wait := d.answerTime(h)*2/3 + handshakeTime(suspect) // so the answer comes just before the suspect's time is up
+	if q.finding() == link.Reached && len(witnesses) > 0 {
+		q.questions, q.witnesses = nil, nil
+	}
+	dials := min(len(witnesses), witnessCount)
+	if lacking := q.needed - q.misses(); lacking > 1 && dials > 0 {
+		dials = min(lacking+1, maxDials) // one to spare, since an answer can be lost too
+	}
 	var queueing time.Duration
-	for _, w := range witnesses[:min(len(witnesses), witnessCount)] {
+	for i := range dials {
+		w := witnesses[i%len(witnesses)]
 		q.questions = append(q.questions, w.Link.Session().AskAbout(suspect, wait, now))
 		q.witnesses = append(q.witnesses, w)
 		queueing = max(queueing, w.Link.Session().Queueing())
 	}
 	if len(witnesses) > 0 {
 		q.witness, q.again, q.againAt = witnesses[0], nil, now+wait*3/4
+		q.rounds++
 	}
 	q.askedAt, q.strain = now, d.strainBeside(h)
 	q.refutedBy = now + max(d.Permit(h)/8, handshakeTrips*queueing)
@@ -216,15 +251,27 @@ func (d *Detector) witnesses(suspect *Holder) *contact {
 	return &d.elsewhere
 }
 
-// unreached reports whether witnesses bear a silence out. If the gateway heard nobody for much of that, their short
+// lacksOfWitnesses returns nothing if witnesses bear a silence out. If the gateway heard nobody for much of that, their short
 // dial is all the evidence, so the suspect first gets time to answer.
-func (d *Detector) unreached(h *Holder, now clock.Time) bool {
+func (d *Detector) lacksOfWitnesses(h *Holder, now clock.Time) Wait {
 	q, backAt := h.inquiry, d.witnesses(h).since
 	justBack := backAt-q.openedAt > d.config.Permit && now < min(q.askedAt+2*d.answerTime(h), q.openedAt+cutTime)
 	// Neither a freeze nor a loss of power resets a connection. A holder that has lost all of its own must answer
 	// a handshake for each, and the witnesses' wait among them.
 	reset := h.Link.Session().Reconnecting() && now < q.openedAt+cutTime
-	return q.finding() == link.Unreached && !justBack && !reset
+	switch found := q.finding(); {
+	case found == link.Reached:
+		return forOtherRoute
+	case found == link.Unanswered && q.misses() > 0:
+		return forMoreDials
+	case found == link.Unanswered && q.rounds > 0:
+		return forWitnesses
+	case found == link.Unanswered || justBack:
+		return forTouch
+	case reset:
+		return forHandshake
+	}
+	return forNothing
 }
 
 // cutFor is how long a suspect has been silent while nothing showed the gateway to be cut off itself. One that

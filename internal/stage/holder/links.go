@@ -61,7 +61,7 @@ func (h *Holder) checkLinks(now clock.Time) {
 	h.reports.working = 0
 	h.links.Each(func(s *link.Session) {
 		_, known := h.unheard[s]
-		switch patience := h.patience(s) + h.links.Crowding(now); {
+		switch patience := h.patience(s); {
 		case s.User != nil || s.Ended() || known:
 		case s.Waiting(now) > patience && len(h.unheard) < maxUnheard:
 			s.Hold()

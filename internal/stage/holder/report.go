@@ -41,7 +41,6 @@ type reports struct {
 	extras  wire.Extras   // likewise
 	longest int64         // likewise
 	working int
-	crowded bool
 
 	weighedAt, reconnectedAt clock.Time
 }
@@ -104,12 +103,6 @@ func (h *Holder) reportToAll(now clock.Time) {
 }
 
 func (h *Holder) sendDueReports(now clock.Time) {
-	// Owners must hear of a crowded cable before their heartbeats are stuck in it.
-	crowded := h.links.Crowding(now) > 0
-	if crowded && !h.reports.crowded {
-		h.reportToAllSoon(now)
-	}
-	h.reports.crowded = crowded
 	// A report that is nearly due goes now, which saves a wake-up.
 	early := h.reports.latestEvery / 8
 	if now+early < h.reports.next {
@@ -155,7 +148,6 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Results = h.remnants.bytes + h.memory.batch.unsent
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining
 	report.Halting, report.Lapsing = h.halting, h.links.NearlyLapsed(now)
-	report.Crowding = h.links.Crowding(now)
 	report.Extras, report.Longest = r.extras.Weight(h.config.Spec, h.config.Stage), r.longest
 	report.CPU, report.Owners = h.cpu.reading(), h.workingOwners()
 	if h.running {

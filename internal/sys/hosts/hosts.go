@@ -131,7 +131,7 @@ func (b *book) addresses(ctx context.Context, host string) ([]string, error) {
 func (b *book) dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
 	host, port, named := split(address)
 	if !named {
-		return dialer.DialContext(ctx, "tcp", address)
+		return connect(ctx, dialer, address)
 	}
 	ips, err := b.addresses(ctx, host)
 	if err != nil {
@@ -143,7 +143,7 @@ func (b *book) dial(ctx context.Context, dialer *net.Dialer, address string) (ne
 // race dials the first address, and the rest as well once that has failed or had its head start.
 func race(ctx context.Context, dialer *net.Dialer, ips []string, port string) (net.Conn, error) {
 	if len(ips) == 1 {
-		return dialer.DialContext(ctx, "tcp", net.JoinHostPort(ips[0], port))
+		return connect(ctx, dialer, net.JoinHostPort(ips[0], port))
 	}
 	ctx, won := context.WithCancel(ctx)
 	defer won()

@@ -6,6 +6,7 @@ import (
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/sys/hosts"
 )
 
 // network carries frames between processes. It does what a transport may do: it delays frames,
@@ -182,17 +183,28 @@ func (n *network) reach(e *end, address string, found func(*process)) {
 		e.fail()
 		return
 	}
-	n.cross(from, to, func(resetThere bool) {
-		n.cross(to, from, func(resetBack bool) {
-			switch {
-			case e.closed || to.silent:
-			case resetThere || resetBack || to.dead:
-				e.fail()
-			default:
-				found(to)
-			}
+	answered := false
+	try := func() {
+		if answered || e.closed {
+			return
+		}
+		n.cross(from, to, func(resetThere bool) {
+			n.cross(to, from, func(resetBack bool) {
+				if answered || e.closed || to.silent {
+					return
+				}
+				if answered = true; resetThere || resetBack || to.dead {
+					e.fail()
+				} else {
+					found(to)
+				}
+			})
 		})
-	})
+	}
+	if try(); from.host != nil { // other processes lose no packets
+		n.world.after(hosts.SecondTry, try)
+		n.world.after(hosts.ThirdTry, try)
+	}
 }
 
 func (s *sockets) open(id link.ConnID) *end {
