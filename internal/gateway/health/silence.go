@@ -37,12 +37,12 @@ type silence struct {
 	bystander   bool
 	wanted      bool // a poll waits for the budget
 	suspectedAt clock.Time
-	standsUntil clock.Time // see Retry
 	polledAt    clock.Time
 	dialedAt    clock.Time
 	bridgeAt    clock.Time // the earliest for the next try
 	polls       int
 	delay       Delay
+	absence
 }
 
 // Closed takes the end of a holder's session.
@@ -129,6 +129,7 @@ func (h *Holder) inUse() bool { return h.HeardAt > 0 && !h.down }
 func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 	h.Revoke, h.likelyLost = false, false
 	if !h.judged() {
+		d.renewVerdict(h, now)
 		return
 	}
 	if !h.suspect {
@@ -153,7 +154,7 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 	h.Revoke, h.likelyLost = wait == forNothing, d.likelyLost(h, now)
 	h.noteWait(wait, now)
 	if h.Revoke {
-		h.noteRevoke(now)
+		d.noteRevoke(h, now)
 	}
 	if h.inquiry.suspect == h {
 		h.inquiry.concluded = h.inquiry.concluded || h.Revoke
