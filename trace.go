@@ -89,6 +89,10 @@ type Move struct {
 	To    Placement `json:"to"`
 	// Reason is about From, such as "it exited".
 	Reason string `json:"reason"`
+	// If From stopped answering, Silent is for how long it had not been heard when it lost its work.
+	// WaitedFor is the last thing that the gateway waited for before that, such as "witnesses".
+	Silent    time.Duration `json:"silent_ns,omitempty"`
+	WaitedFor string        `json:"waited_for,omitempty"`
 	// Position is where To went on.
 	Position int `json:"position"`
 }
@@ -117,7 +121,7 @@ func placementOf(holder link.Identity) Placement {
 func (s *story) add(m owner.Move) Move {
 	move := Move{
 		ID: s.id.String(), At: time.Now(), Stage: m.Stage, From: placementOf(m.From), To: placementOf(m.To),
-		Reason: m.Reason, Position: m.Position,
+		Reason: m.Reason, Silent: m.Silence.Lasted, WaitedFor: m.Silence.WaitedFor, Position: m.Position,
 	}
 	s.moves = append(s.moves[max(len(s.moves)+1-maxMoves, 0):], move)
 	return move

@@ -17,7 +17,7 @@ import (
 
 const (
 	// A flight has firstFlight bytes on a new session, and at least leastFlight.
-	firstFlight, leastFlight = 32 << 10, 8 << 10
+	firstFlight, leastFlight = 16 << 10, 8 << 10
 	// A path is thin for spreadMemory after it has spread spreadFlights in a row. One may be a pause of the reader.
 	spreadFlights, spreadMemory = 3, time.Minute
 	// A window doubles only while flights wait less than flightWait in queues, and halves at twice that.
@@ -116,7 +116,8 @@ func (s *Session) noteLanded(at, now clock.Time) {
 	switch {
 	case waited >= 2*flightWait:
 		f.window = max(window/2, leastFlight)
-	case waited < flightWait && slow(window, now-f.sentAt): // perhaps only the window made it slow
+	case waited >= flightWait:
+	case slow(window, now-f.sentAt), f.carried >= burstBytes*2: // only the window may have made it slow, or no thin cable would have let so much through
 		f.window = min(2*window, BulkWindow)
 	}
 }

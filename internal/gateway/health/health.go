@@ -114,6 +114,7 @@ type domain struct {
 	inquiry           *inquiry   // the latest
 	timedAt           clock.Time // when it last sent a heartbeat, or answered a poll for another's sake
 	stalledUntil      clock.Time // see getsMoreCPU
+	pauses            pauses
 	lateness          lateness
 	loss              lossRate
 	delayedAt         clock.Time // see judgeNetwork

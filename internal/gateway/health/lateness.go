@@ -23,8 +23,8 @@ func (d *Detector) noteMeeting(h *Holder, now clock.Time) {
 }
 
 // mayAwaitGateway reports whether a silent holder's handshake may be in a queue here. Hundreds that begin
-// together can take seconds, so its time starts only once the others have stopped arriving.
+// together can take seconds, so it waits until no other has arrived for as long as the last one took.
 func (d *Detector) mayAwaitGateway(h *Holder, now clock.Time) bool {
 	m, timeout := d.meeting, d.timeout(h)
-	return h.HeardAt == 0 && m.answeredAt > 0 && m.suspectedAt < h.suspectedAt+timeout && now-m.answeredAt < timeout
+	return h.HeardAt == 0 && m.answeredAt > 0 && m.suspectedAt < h.suspectedAt+timeout && now-m.answeredAt < max(timeout, m.answeredAt-m.suspectedAt)
 }

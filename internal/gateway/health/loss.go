@@ -23,8 +23,8 @@ const (
 	badLuck = 1e-5
 	// Loss is heavy once a machine has lost chanceLosses more than usualLoss of its frames. At most maxExcess are held against it.
 	usualLoss, chanceLosses, maxExcess = 0.02, 2, 8
-	// resendTime is when TCP's timer first sends a packet again. Heavy loss often holds a heartbeat up for that long.
-	resendTime = 200 * time.Millisecond
+	// Heavy loss often holds a heartbeat up for resendTime, since TCP's timer sends a packet again after 200 and 600 ms.
+	resendTime = 400 * time.Millisecond
 )
 
 // lossRate follows the packets that a machine sends to this gateway.

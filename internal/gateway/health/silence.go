@@ -41,7 +41,8 @@ type silence struct {
 	dialedAt    clock.Time
 	bridgeAt    clock.Time // the earliest for the next try
 	polls       int
-	delay       Delay
+	silentFor   time.Duration // see Delay
+	waitedFor   Wait
 	absence
 }
 

@@ -103,6 +103,7 @@ func (d *Detector) noteStrain(h *Holder, now clock.Time) {
 // noteReturn takes the end of a silence. Less than a whole permit of it does not count, since the work
 // that a lost machine leaves makes survivors that late.
 func (d *Detector) noteReturn(h *Holder, now clock.Time) {
+	d.notePause(h, now)
 	if late := now - h.suspectedAt; h.late() && late > d.config.Permit/4 {
 		h.domain.lateness.add(late+d.Permit(h)/4, now)
 	}

@@ -116,6 +116,7 @@ type Move struct {
 	Stage    int
 	From, To link.Identity
 	Reason   string
+	Silence  Silence
 	// Position is the new holder's resume point.
 	Position int
 }

@@ -31,7 +31,8 @@ type Peer struct {
 	link     *link.Session
 	permit   permit
 	reason   string // why the permit is revoked
-	died     bool   // the process seems to have ended
+	silence  Silence
+	died     bool // the process seems to have ended
 	bindings []*Binding
 	// running counts the current bindings, leaving those of them that are being handed over, and
 	// copies the spares that are catching up, on this holder or from it.

@@ -156,7 +156,9 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	if stage > 0 && !wire.CopiesLog(o.config.Spec, stage-1) {
 		o.topUp(g.slots[stage:stage+1], g.history.Len(), now)
 	}
-	g.sink.Moved(Move{Stage: stage, From: old.peer.Address.Identity, To: b.peer.Address.Identity, Reason: old.reason, Position: order.Resume})
+	g.sink.Moved(Move{
+		Stage: stage, From: old.peer.Address.Identity, To: b.peer.Address.Identity, Reason: old.reason, Silence: old.silence(), Position: order.Resume,
+	})
 }
 
 // topUp brings the standbys of some stages up to a length, below which an earlier stage's heir has no log.

@@ -2,6 +2,7 @@ package steer
 
 import (
 	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -47,7 +48,8 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 		}
 	}
 	if h.Revoke {
-		s.Revoke(p, "it stopped answering")
+		silent, waitedFor := h.Delay()
+		s.RevokeSilent(p, owner.Silence{Lasted: silent, WaitedFor: string(waitedFor)})
 	} else if l.revoked {
 		s.Reinstate(p, now)
 	}

@@ -99,8 +99,12 @@ func writeCourse(b *strings.Builder, trace baton.Trace) {
 		for ; len(preemptions) > 0 && preemptions[0].At.Before(move.At); preemptions = preemptions[1:] {
 			writePreemption(preemptions[0])
 		}
+		reason := move.Reason
+		if move.WaitedFor != "" {
+			reason += fmt.Sprintf(" for %d ms (the verdict waited last for %s)", move.Silent.Milliseconds(), move.WaitedFor)
+		}
 		line(move.At, "stage %d left %s for %s at position %d: %s",
-			move.Stage, holderText(move.From), holderText(move.To), move.Position, move.Reason)
+			move.Stage, holderText(move.From), holderText(move.To), move.Position, reason)
 	}
 	for _, p := range preemptions {
 		writePreemption(p)

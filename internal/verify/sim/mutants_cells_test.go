@@ -56,7 +56,7 @@ var cellsMutants = []policyMutant{
 		{"gateway/relay/retries.go", "r.cell.VisitOrphans(now)", ""},
 	}},
 	{"handshakes may queue", "TestAHolderIsNotGivenUpWhileHandshakesStillArrive", []patch{
-		{"gateway/health/silence.go", " || d.mayAwaitGateway(h, now)", ""},
+		{"gateway/health/waits.go", " || d.mayAwaitGateway(h, now)", ""},
 	}},
 	{"a late gateway borrows nothing", "TestLateGatewaysStayInTheirCells", []patch{
 		{"gateway/steer/scope.go", "late := s.isLate(now)", "late := false"},

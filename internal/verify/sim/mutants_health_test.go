@@ -5,7 +5,7 @@ var healthMutants = []policyMutant{
 		{"../endpoint/link/witness.go", "case f.reached:", "case false:"},
 	}},
 	{"a witness that does not", "TestLosingAThirdOfTheMachinesCostsWhatLosingOneDoes", []patch{
-		{"gateway/health/silence.go", "d.unreached(h, now) || ", ""},
+		{"gateway/health/waits.go", "wait != forNothing && min(", "min("},
 	}},
 	{"time for the handshakes after a reset", "TestResetsCostNoFailover", []patch{
 		{"gateway/health/witnesses.go", "reset := ", "reset := false && "},
@@ -21,7 +21,7 @@ var healthMutants = []policyMutant{
 		{"gateway/health/health.go", "d.callRoll(now)", ""}, // which finds some too
 	}},
 	{"a limit for a holder that only witnesses reach", "TestAStageThatNoBridgeReachesLosesItsWorkWithinTwoSeconds", []patch{
-		{"gateway/health/silence.go", " || min(d.cutFor(h, now), leased) >= max(d.strain.stretch(cutTime), handshakeTrips*d.queueing)", ""},
+		{"gateway/health/waits.go", "leased) < repairs", "leased) < 1000*repairs"},
 	}},
 	{"no witness on the gateway's machine", "TestFlappingCableOfASharedMachineCostsNoStageItsWork", []patch{
 		{"gateway/health/health.go", `d.own = d.byPlace["host "+d.Host]`, ""},
@@ -99,19 +99,19 @@ var healthMutants = []policyMutant{
 		{"gateway/health/health.go", "d.rememberLost(before)", ""},
 	}},
 	{"strain from lost packets", "TestPermitsGrowWhileMostMachinesLosePackets", []patch{
-		{"gateway/health/network.go", "now+lateMemory", "0"},
+		{"gateway/health/strain.go", "if m.loss.heavy(now) {", "if false {"},
 	}},
 	{"lost packets", "TestLossyNetworkCausesNoFailover", []patch{
-		{"gateway/health/strain.go", "s.LostPackets()", "false"},
+		{"gateway/health/loss.go", "add(frames, lost, now)", "add(frames, lost && false, now)"},
 	}},
 	{"detours", "TestAStageThatReachesNoOtherDeliversByItsGateway", []patch{
 		{"gateway/steer/replace.go", "if p.holder.Stalls(other) && ", "if false && "},
 	}},
-	{"patience with a lossy machine", "TestLossyMachineThatCannotBeLeftSeldomLosesItsWork", []patch{
-		{"gateway/health/silence.go", "timeout = max(timeout, cutTime)", ""},
+	{"more dials for a lossy machine", "TestLossyMachineThatCannotBeLeftSeldomLosesItsWork", []patch{
+		{"gateway/health/loss.go", "m.loss.missesNeeded()-silent", "-silent"},
 	}},
 	{"stalls", "TestMachinesPauseWithinAPermitCostsItNoWork", []patch{
-		{"gateway/health/silence.go", "h.unanswered < d.answerTime(h) || ", ""},
+		{"gateway/health/waits.go", "case h.unanswered < d.answerTime(h):", "case false:"},
 	}},
 	{"busy is not sick", "TestMachineThatIsBusyWithItsOwnWorkKeepsIt", []patch{
 		{"gateway/health/slow.go", "used += other.Report.CPU.Used", ""},

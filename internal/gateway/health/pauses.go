@@ -1,0 +1,60 @@
+package health
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// This file remembers that a whole machine has been silent and come back, as when its host withholds its CPU or its
+// cable is full. Witnesses cannot tell the next such pause from a loss, so the machine gets time by what it has shown.
+
+const (
+	// A pause is forgotten over about pauseMemory. One of over maxPause is a failure, and says nothing of the next.
+	pauseMemory, maxPause = 5 * time.Second, 800 * time.Millisecond
+	// A machine gets pauseTail times as long as it has lately been paused in all.
+	pauseTail = 3
+)
+
+// pauses is a fading sum of a machine's.
+type pauses struct {
+	sum time.Duration
+	at  clock.Time
+}
+
+func (p *pauses) lately(now clock.Time) time.Duration {
+	return time.Duration(float64(p.sum) * math.Exp(-max(now-p.at, 0).Seconds()/pauseMemory.Seconds()))
+}
+
+// notePause takes the end of a holder's silence. Any busy machine, or gateway, is late by a quarter of a permit now and then.
+func (d *Detector) notePause(h *Holder, now clock.Time) {
+	m, length := h.domain, h.unanswered-d.config.Permit/4
+	if h.suspect && m.heardAt < h.suspectedAt && length > 0 && length < maxPause {
+		m.pauses = pauses{m.pauses.lately(now) + length, now}
+	}
+}
+
+// mayPause is for how long a suspect may only be pausing. Machines pause one by one, so that does not explain a silent zone.
+func (d *Detector) mayPause(h *Holder) time.Duration {
+	more := pauseTail * h.domain.pauses.lately(h.suspectedAt)
+	if more < d.config.Permit/wakingLooks || d.zoneIsSilent(h) {
+		return 0
+	}
+	return min(ReportEvery(d.Permit(h))+d.answerTime(h)+more, cutTime)
+}
+
+// zoneIsSilent reports whether another machine of a suspect's zone is late too, and none has been heard since.
+func (d *Detector) zoneIsSilent(h *Holder) (silent bool) {
+	for _, m := range d.domains {
+		if h.Zone == "" || m.holders[0].Zone != h.Zone {
+			continue
+		}
+		if m.heardAt >= h.suspectedAt {
+			return false
+		}
+		silent = silent || m != h.domain && slices.ContainsFunc(m.holders, func(other *Holder) bool { return other.suspect })
+	}
+	return silent
+}
