@@ -22,7 +22,7 @@ const (
 	// badLuck is the accepted chance that all those misses befall a machine that is well.
 	badLuck = 1e-5
 	// Loss is heavy once a machine has lost chanceLosses more than usualLoss of its frames. At most maxExcess are held against it.
-	usualLoss, chanceLosses, maxExcess = 0.02, 2, 8
+	usualLoss, chanceLosses, maxExcess = 0.02, 3, 8
 	// Heavy loss often holds a heartbeat up for resendTime, since TCP's timer sends a packet again after 200 and 600 ms.
 	resendTime = 400 * time.Millisecond
 )

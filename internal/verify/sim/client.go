@@ -46,6 +46,7 @@ type client struct {
 	found       int // of those, in a store
 	// holders are the names that have been in its routes.
 	holders []string
+	moves   []owner.Move
 	// resumedFrom is how many tokens the client sent when it last resumed.
 	resumedFrom int
 	// diverged: a rebuild has failed to match, so only the state that was lost could have gone on.
@@ -270,6 +271,7 @@ func (s *stream) Preempted(owner.Preemption) { s.client.preemptions++ }
 func (s *stream) Moved(move owner.Move) {
 	c := s.client
 	c.world.say("client %d: %+v", c.number, move)
+	c.moves = append(c.moves, move)
 	c.diverged = c.diverged || c.want == nil && strings.Contains(move.Reason, "diverged")
 }
 
