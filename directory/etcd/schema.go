@@ -26,10 +26,14 @@ import (
 //	closed-all        the same, under the default prefix; a directory that begins meanwhile, under any prefix, is closed
 //	closed-doubt      a quiet.Doubt; exists while members that have resumed from their disks wait for the jurors
 //	closed-kept/NAME  as a heartbeat, with a client's id for its load; the free name is kept for that client
+//	closed-line/LINE#TOKEN  as a heartbeat; a process's place in the line for a free name
 //	roll              a jury.Roll of the jurors from before
 //	controls          the operators' cordons and shares, with a version of their own; outlasts eras
+//	deals/VERSION     how a model version's gateways have divided the fleet; outlasts eras
+//	deal-sums/VERSION a digest of that, so that a gateway can ask whether it has changed
 //	drained/NAME      the epoch of the name's last holder that drained
 //	names/NAME        a storedRecord; the revision that created it, plus its lift, is the epoch's number
+//	notes/NAME        "INSTANCE NOTE", which no watch follows; deleted with the name
 //	beats/NAME#TOKEN  the heartbeat: "LEASE LOAD", with the lease in nanoseconds
 //	  ...TOKEN.KEY    one that has replaced it; with a jury, "RIDEOUT LOAD LEASE JUROR,JUROR"
 //	  ...KEY.marked   what the reaper leaves of one with a jury. Nobody renews it, and its lease is the ride-out time
@@ -55,6 +59,7 @@ func (k keys) closed() string          { return quiet.ClosedKey(string(k)) }
 func (k keys) roll() string            { return string(k) + "roll" }
 func (k keys) name(name string) string { return quiet.RecordKey(string(k), name) }
 func (k keys) kept(name string) string { return k.closed() + "-kept/" + name }
+func (k keys) line(line string) string { return k.closed() + "-line/" + line + "#" }
 func (k keys) doubt() string           { return quiet.DoubtKey(string(k)) }
 
 // beats is the start of the heartbeat keys of all names with a prefix.
