@@ -17,7 +17,7 @@ import (
 
 const (
 	// A flight has firstFlight bytes on a new session, and at least leastFlight.
-	firstFlight, leastFlight = 16 << 10, 8 << 10
+	firstFlight, leastFlight = 32 << 10, 8 << 10
 	// A path is thin for spreadMemory after it has spread spreadFlights in a row. One may be a pause of the reader.
 	spreadFlights, spreadMemory = 3, time.Minute
 	// A window doubles only while flights wait less than flightWait in queues, and halves at twice that.
@@ -116,16 +116,14 @@ func (s *Session) noteLanded(at, now clock.Time) {
 	switch {
 	case waited >= 2*flightWait:
 		f.window = max(window/2, leastFlight)
-	case waited >= flightWait:
-	case slow(window, now-f.sentAt), f.carried >= burstBytes*2: // only the window may have made it slow, or no thin cable would have let so much through
+	case waited < flightWait && slow(window, now-f.sentAt): // perhaps only the window made it slow
 		f.window = min(2*window, BulkWindow)
 	}
 }
 
 // networkWait is how long the flight that has landed waited in the network's queues, and not for a busy reader.
 func (s *Session) networkWait(now clock.Time) time.Duration {
-	const smoothing = 8 // one round trip is this part of the kernel's average
-	return min(now-s.flight.sentAt-s.queueing.quickestEver, smoothing*s.table.network.QueueWait(s.conn))
+	return min(now-s.flight.sentAt-s.queueing.quickestEver, kernelSmoothing*s.table.network.QueueWait(s.conn))
 }
 
 // slow reports whether some bytes have taken as long as on a thin cable.

@@ -9,6 +9,8 @@ import (
 
 const (
 	maxRoundTrip = time.Second
+	// One round trip is this part of the kernel's average.
+	kernelSmoothing = 8
 	// quickestFor is short, so that a path that has become longer is not taken for a queue.
 	quickestFor = 5 * time.Second
 )
@@ -49,4 +51,12 @@ func (s *Session) TimedSince(t clock.Time) bool { return s.queueing.latestAt > t
 // HeldUp reports whether the network has made round trips longer by some time. A busy reader does not count.
 func (s *Session) HeldUp(by time.Duration) bool {
 	return s.queueing.latest > by && s.table.network.QueueWait(s.conn) > by
+}
+
+// NetworkWait is how long the latest round trip waited in the network's queues, if that was over some time. It is otherwise 0.
+func (s *Session) NetworkWait(over time.Duration) time.Duration {
+	if s.Queueing() <= over {
+		return 0
+	}
+	return min(s.Queueing(), kernelSmoothing*s.table.network.QueueWait(s.conn))
 }

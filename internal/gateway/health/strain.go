@@ -94,6 +94,7 @@ func (d *Detector) noteStrain(h *Holder, now clock.Time) {
 	}
 	d.noteReturn(h, now)
 	h.noteLoss(now)
+	d.noteQueue(h, now)
 	if d.machines && d.heldUp(h) {
 		s := h.Link.Session()
 		h.domain.lateness.add(s.Queueing()+s.Quickest(), now)

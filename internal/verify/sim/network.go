@@ -269,7 +269,7 @@ func (s *sockets) QueueWait(id link.ConnID) time.Duration {
 	}
 	wait := 2 * lagBetween(s.process, e.other.sockets.process)
 	if flow := e.other.pipe.flow; flow != nil {
-		wait += flow.queueWait
+		wait += flow.queueWait + e.pipe.flow.queueWait // acknowledgements wait on their way back
 	}
 	return wait
 }
