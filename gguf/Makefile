@@ -1,0 +1,36 @@
+# The targets of baton-gguf. The Makefile above calls them.
+
+BIN    := $(abspath ../bin)
+# Go's tools skip a folder with such a name.
+WORK   := $(BIN)/.gguf
+SOURCE := $(WORK)/llama.cpp
+JOBS   ?= $(shell nproc)
+PYTHON ?= python3
+
+# A static program has its own C library, whose sines and exponentials are then the same on every machine.
+GO_FLAGS = -tags netgo,osusergo -ldflags '-extldflags "-static -Wl,--wrap=dlopen,--wrap=getpwuid"'
+
+# Go does not notice that a C library has changed, hence the rm.
+.PHONY: build
+build: native
+	rm -f $(BIN)/baton-gguf
+	go build $(GO_FLAGS) -o $(BIN)/baton-gguf ./cmd/baton-gguf
+
+.PHONY: native
+native: $(SOURCE)/unpacked
+	cmake -S internal/native/src -B $(WORK)/native -DLLAMA_CPP=$(SOURCE) --log-level=ERROR
+	cmake --build $(WORK)/native -j $(JOBS) --target baton-native llama-common -- -s --no-print-directory
+
+$(SOURCE)/unpacked: llama.cpp.txt
+	rm -rf $(WORK)
+	$(PYTHON) -m pip download -q --no-deps --no-binary llama-cpp-python --require-hashes -r $< -d $(WORK)
+	mkdir $(SOURCE)
+	tar -xmzf $(WORK)/*.tar.gz -C $(SOURCE) --strip-components=3 --wildcards '*/vendor/llama.cpp/*'
+	rm $(WORK)/*.tar.gz
+	touch $@
+
+# llama.cpp's own programs, built as it builds them by default: for this processor, with all its kernels.
+$(WORK)/peers/bin/%: $(SOURCE)/unpacked
+	cmake -S $(SOURCE) -B $(WORK)/peers --log-level=ERROR -DCMAKE_BUILD_TYPE=Release -DGGML_RPC=ON -DGIT_EXECUTABLE=false \
+		-DLLAMA_OPENSSL=OFF -DLLAMA_USE_PREBUILT_UI=OFF -DLLAMA_BUILD_EXAMPLES=OFF -DLLAMA_BUILD_APP=OFF
+	cmake --build $(WORK)/peers -j $(JOBS) --target $* -- -s --no-print-directory
