@@ -175,6 +175,18 @@ lint-python: ## Check all Python but the Llama engine with ruff and mypy
 test-llama: build ## Check and test the Llama engine; needs pytorch, transformers, openai, pytest, ruff and mypy
 	cd python/llama && $(check_python) && pytest -q
 
+.PHONY: gguf
+gguf: ## Build bin/baton-gguf, which serves GGUF models on llama.cpp; needs GCC, CMake and pip
+	$(MAKE) -C gguf build
+
+.PHONY: test-gguf
+test-gguf: ## Build and test it, with a stage killed in mid-answer
+	$(MAKE) -C gguf test
+
+.PHONY: test-gguf-architectures
+test-gguf-architectures: ## Prove that each architecture which it serves is exact when cut into stages
+	$(MAKE) -C gguf test-architectures
+
 .PHONY: lint-page
 lint-page: internal/operate/dashboard/node_modules ## Check the live page's script with tsc and eslint
 	cd internal/operate/dashboard && npm run check

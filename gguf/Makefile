@@ -34,3 +34,20 @@ $(WORK)/peers/bin/%: $(SOURCE)/unpacked
 	cmake -S $(SOURCE) -B $(WORK)/peers --log-level=ERROR -DCMAKE_BUILD_TYPE=Release -DGGML_RPC=ON -DGIT_EXECUTABLE=false \
 		-DLLAMA_OPENSSL=OFF -DLLAMA_USE_PREBUILT_UI=OFF -DLLAMA_BUILD_EXAMPLES=OFF -DLLAMA_BUILD_APP=OFF
 	cmake --build $(WORK)/peers -j $(JOBS) --target $* -- -s --no-print-directory
+
+.PHONY: test
+test: build
+	go test -count=1 $(GO_FLAGS) ./...
+
+# llama.cpp's own tests can write a small model of each architecture.
+ARCHITECTURES = $(shell sed -n '/^var architectures/,/^}/p' architectures.go | grep -o '"[^"]*"' | tr -d '"')
+
+.PHONY: test-architectures
+test-architectures: native $(WORK)/peers/bin/test-llama-archs
+	rm -rf $(WORK)/architectures && mkdir $(WORK)/architectures
+	set -e; for name in $(ARCHITECTURES); do \
+		$(WORK)/peers/bin/test-llama-archs -s 1 -a $$name -o $(WORK)/architectures >/dev/null 2>&1; \
+		ls $(WORK)/architectures | grep -qxE "$$name-(dense|moe).gguf" || { echo "no model of $$name"; exit 1; }; \
+	done
+	go test -count=1 $(GO_FLAGS) ./internal/native -run '^TestModels$$' -args -models '$(WORK)/architectures/*.gguf'
+	rm -r $(WORK)/architectures

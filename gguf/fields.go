@@ -40,9 +40,9 @@ type fields struct {
 }
 
 func fieldsOf(shape *native.Shape) []string {
-	names := []string{
-		"min_p", "repetition_penalty", "frequency_penalty", "presence_penalty", "logit_bias", "logprobs", "top_logprobs",
-		"response_format", "chat_template_kwargs", "reasoning_effort",
+	names := []string{"min_p", "repetition_penalty", "frequency_penalty", "presence_penalty", "logit_bias", "logprobs", "top_logprobs"}
+	if shape.ChatError == "" {
+		names = append(names, "response_format", "chat_template_kwargs", "reasoning_effort")
 	}
 	if shape.TakesTools {
 		names = append(names, "tools", "tool_choice", "parallel_tool_calls")

@@ -174,7 +174,7 @@ func (w whole) Spec() model.Spec { return w.stages.Spec() }
 // Load implements [model.Model].
 func (w whole) Load(stage int) (model.Engine, error) { return w.stages.Load(stage) }
 
-// Peer gives package modeltest other engines to move states to.
+// Peer gives package modeltest other engines to move states to. Each Load makes a new one.
 func (w whole) Peer() (model.Model, func() error, error) {
-	return w.stages, func() error { return nil }, nil
+	return w, func() error { return nil }, nil
 }

@@ -13,6 +13,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"syscall"
 	"unicode/utf8"
 
 	"fernhollow.example/baton/gguf/internal/native"
@@ -32,11 +33,11 @@ func startText(ctx context.Context, s source, stages int) (*external.Model, erro
 	if err != nil {
 		return nil, err
 	}
-	command := "exec"
-	for _, word := range append([]string{program, TextCommand, s.ChatTemplate}, s.Paths...) {
-		command += " '" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+	words := append([]string{program, TextCommand, s.ChatTemplate}, s.Paths...)
+	for i, word := range words {
+		words[i] = "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
 	}
-	return external.Open(ctx, external.Config{Engine: command, Stages: stages})
+	return external.Open(ctx, external.Config{Engine: "exec " + strings.Join(words, " "), Stages: stages})
 }
 
 // cleanTemplate undoes what an editor on Windows adds, which would otherwise be in every prompt.
@@ -64,7 +65,11 @@ func ServeText(args []string) error {
 		return err
 	}
 	s := &textServer{model: opened, identity: fmt.Sprintf("%s %x", file, sha256.Sum256(template)), parsers: map[uint64]*native.Parser{}}
-	return s.serve(os.NewFile(uintptr(descriptor), "gateway"))
+	err = s.serve(os.NewFile(uintptr(descriptor), "gateway"))
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) {
+		return nil
+	}
+	return err
 }
 
 type textServer struct {
@@ -80,9 +85,7 @@ func (s *textServer) serve(socket io.ReadWriter) error {
 	in := bufio.NewReader(socket)
 	for {
 		var head [5]byte
-		if _, err := io.ReadFull(in, head[:]); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
+		if _, err := io.ReadFull(in, head[:]); err != nil {
 			return err
 		}
 		body := make([]byte, littleEndian.Uint32(head[1:]))

@@ -105,7 +105,8 @@ func (r *run) call(steps ...native.Step) error {
 func (r *run) all(logits []float32) (out []byte, err error) {
 	random, state := rand.New(rand.NewPCG(uint64(r.longest), 0)), r.newState()
 	defer func() { state.Close() }()
-	for at, count := 0, 0; at < r.length && err == nil; at += count {
+	var count int
+	for at := 0; at < r.length && err == nil; at += count {
 		if count = min(r.longest, r.length-at); r.troubled {
 			count = 1 + random.IntN(count)
 		}

@@ -116,7 +116,7 @@ func takeNumbers[T model.Token | float32](result C.bg_result) ([]T, error) {
 func Open(paths []string, chatTemplate string) (*Model, error) {
 	var opened *C.bg_model
 	list := strings.Join(paths, "\x00")
-	if err := check(C.bg_open(cText(list), C.size_t(len(list)+1), cText(chatTemplate), &opened)); err != nil {
+	if err := check(C.bg_open(cText(list), C.size_t(len(list)+1), cText(chatTemplate), &opened)); err != nil { //nolint:gocritic // it sees the code that cgo writes
 		return nil, err
 	}
 	m := &Model{c: opened}
@@ -164,7 +164,7 @@ type Parser struct{ c *C.bg_parser }
 // NewParser returns nil if replies with these options are plain text.
 func (m *Model) NewParser(options *Options) (*Parser, error) {
 	var made *C.bg_parser
-	if err := check(C.bg_new_parser(m.c, options.text(), &made)); err != nil || made == nil {
+	if err := check(C.bg_new_parser(m.c, options.text(), &made)); err != nil || made == nil { //nolint:gocritic // it sees the code that cgo writes
 		return nil, err
 	}
 	return &Parser{made}, nil

@@ -34,7 +34,7 @@ type Stage struct {
 // Load prepares the layers from first up to end. It fails if the model's graph cannot be cut there.
 func (m *Model) Load(first, end int, kernels Kernels, threads int) (*Stage, error) {
 	var loaded *C.bg_stage
-	if err := check(C.bg_load(m.c, C.int(first), C.int(end), C.bg_kernels(kernels), C.int(threads), &loaded)); err != nil {
+	if err := check(C.bg_load(m.c, C.int(first), C.int(end), C.bg_kernels(kernels), C.int(threads), &loaded)); err != nil { //nolint:gocritic // it sees the code that cgo writes
 		return nil, err
 	}
 	return &Stage{c: loaded}, nil
@@ -93,7 +93,7 @@ type State struct{ c *C.bg_state }
 // NewState starts a generation. Only the last stage reads the options.
 func (s *Stage) NewState(options *Options) (*State, error) {
 	var made *C.bg_state
-	if err := check(C.bg_new_state(s.c, options.text(), &made)); err != nil {
+	if err := check(C.bg_new_state(s.c, options.text(), &made)); err != nil { //nolint:gocritic // it sees the code that cgo writes
 		return nil, err
 	}
 	return &State{made}, nil

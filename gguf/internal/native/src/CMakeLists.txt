@@ -43,7 +43,7 @@ foreach(isa avx2 avx512)
   target_include_directories(${isa} SYSTEM PRIVATE ${LLAMA_CPP}/ggml/include ${LLAMA_CPP}/ggml/src)
 endforeach()
 
-add_library(baton-native STATIC cache.cpp chat.cpp graph.cpp matrix.cpp model.cpp pool.cpp sampler.cpp stage.cpp)
+add_library(baton-native STATIC cache.cpp chat.cpp graph.cpp matrix.cpp model.cpp pool.cpp sampler.cpp specials.cpp stage.cpp)
 target_compile_options(baton-native PRIVATE -O2 -march=x86-64-v3 -Wall -Wextra)
 target_include_directories(baton-native PRIVATE ..)
 target_include_directories(baton-native SYSTEM PRIVATE ${LLAMA_CPP}/src ${LLAMA_CPP}/ggml/src ${LLAMA_CPP}/common)

@@ -6,7 +6,7 @@
 
 namespace {
 
-common_chat_session new_session(bg_model &model, const common_json &options, const common_json &messages) {
+common_chat_templates_inputs inputs_of(bg_model &model, const common_json &options, const common_json &messages) {
     common_chat_templates_inputs in;
     in.messages = common_chat_msgs_parse_oaicompat(messages);
     in.reasoning_format = COMMON_REASONING_FORMAT_DEEPSEEK;  // reasoning comes apart from the text
@@ -19,39 +19,37 @@ common_chat_session new_session(bg_model &model, const common_json &options, con
     if (options.contains("Schema")) in.json_schema = options.at("Schema").dump();
     if (options.contains("Variables"))
         for (const auto &item : options.at("Variables").items()) in.chat_template_kwargs[item.key()] = item.value().dump();
-    return {model.chats(), model.vocab, in};
+    return in;
 }
 
-// tokenize lets the template's text spell special tokens, but not the client's. Tokens may span both,
-// as they do in llama-server, unless the client's text spells a special one.
-llama_tokens tokenize(const llama_vocab *vocab, const common_chat_prompt &prompt) {
-    auto specials = [&](const llama_tokens &tokens) {
-        llama_tokens found;
-        std::copy_if(tokens.begin(), tokens.end(), std::back_inserter(found), [&](llama_token t) { return llama_vocab_is_control(vocab, t); });
-        return found;
-    };
-    auto by_parts = [&](bool with_input) {
-        llama_tokens all;
-        if (llama_vocab_get_add_bos(vocab)) all.push_back(llama_vocab_bos(vocab));
-        for (auto &part : prompt.parts) {
-            if (part.is_input && !with_input) continue;
-            auto tokens = common_tokenize(vocab, part.text, false, !part.is_input);
-            all.insert(all.end(), tokens.begin(), tokens.end());
-        }
-        return all;
-    };
-    auto whole = common_tokenize(vocab, prompt.str(), true, true);
-    return specials(whole) == specials(by_parts(false)) ? whole : by_parts(true);
+void mark_all(const Specials &specials, common_chat_templates_inputs &in) {
+    for (auto &message : in.messages) {
+        for (auto *text : {&message.role, &message.content, &message.reasoning_content, &message.tool_name, &message.tool_call_id}) specials.mark(*text);
+        for (auto &call : message.tool_calls) specials.mark(call.id), specials.mark(call.name), specials.mark_json(call.arguments);
+    }
+    for (auto &tool : in.tools) specials.mark(tool.name), specials.mark(tool.description), specials.mark_json(tool.parameters);
+    for (auto &[name, value] : in.chat_template_kwargs) specials.mark_json(value);
+    specials.mark_json(in.json_schema);
+}
+
+llama_tokens encode_chat(bg_model &model, common_chat_templates_inputs in) {
+    mark_all(*model.specials, in);
+    // The template may have joined or edited the client's strings into a spelling.
+    common_chat_prompt prompt;
+    for (auto &part : common_chat_templates_apply(model.chats(), in).prompt.parts) prompt.append(part.text, part.is_input);
+    for (auto &part : prompt.parts)
+        if (part.is_input) model.specials->mark(part.text);
+    return model.specials->tokenize(prompt.str());
 }
 
 }  // namespace
 
 common_chat_session reply_session(bg_model &model, const common_json &options) {
-    return new_session(model, options, common_json::parse(R"([{"role": "user", "content": "Hello"}])"));
+    return {model.chats(), model.vocab, inputs_of(model, options, common_json::parse(R"([{"role": "user", "content": "Hello"}])"))};
 }
 
 bg_result bg_encode_chat(bg_model *model, const char *options, const char *messages) {
-    return guarded([&] { return bytes_of(tokenize(model->vocab, new_session(*model, common_json::parse(options), common_json::parse(messages)).prompt())); });
+    return guarded([&] { return bytes_of(encode_chat(*model, inputs_of(*model, common_json::parse(options), common_json::parse(messages)))); });
 }
 
 // llama.cpp parses the whole reply again for each token. bg_parser passes on what has been added.
@@ -79,6 +77,9 @@ struct bg_parser {
         return deltas;
     }
 
+    // is_idle reports that the template has no marks to look for in a reply.
+    bool is_idle() const { return session.thinking_end_tags().empty() && sampling.preserved_tokens.empty(); }
+
 private:
     void add(Kind kind, const std::string &bytes) {
         if (!bytes.empty()) deltas += bytes_of(std::vector<uint32_t>{kind, uint32_t(bytes.size())}) + bytes;
@@ -102,15 +103,13 @@ private:
     common_params_sampling sampling;
     common_chat_msg told;
     std::string deltas, unparsed;
-
-    friend bg_result bg_new_parser(bg_model *, const char *, bg_parser **);
 };
 
 bg_result bg_new_parser(bg_model *model, const char *text, bg_parser **parser) {
     return guarded([&] {
         auto options = common_json::parse(text);
         auto made = std::make_unique<bg_parser>(*model, options);
-        bool plain = !options.contains("Tools") && !options.contains("Schema") && made->session.thinking_end_tags().empty() && made->sampling.preserved_tokens.empty();
+        bool plain = !options.contains("Tools") && !options.contains("Schema") && made->is_idle();
         *parser = plain ? nullptr : made.release();
     });
 }

@@ -212,6 +212,7 @@ void Graph::attend(ggml_tensor *node, const Call &call) {
                 tasks.push_back({&span, row, head, from, std::min(max_queries, span.count * group - from)});
         row += span.count;
     }
+    require(row == q->ne[1], "a layer attends for only some positions");
     pool.run(tasks.size(), [&](int number) {
         const Task &t = tasks[number];
         Query queries[max_queries];

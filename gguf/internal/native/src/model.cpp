@@ -56,6 +56,7 @@ bg_model::bg_model(const std::vector<std::string> &paths, const std::string &tem
 
     auto &hparams = llama->hparams;
     vocab = llama_model_get_vocab(llama.get());
+    if (llama_vocab_type(vocab) != LLAMA_VOCAB_TYPE_NONE) specials.emplace(vocab);
     width = llama_model_n_embd(llama.get()), vocabulary = llama_vocab_n_tokens(vocab), positions = llama_model_n_ctx_train(llama.get());
     // LongRoPE has other factors for a long context, and llama.cpp chooses by the size of its own cache, which is small here.
     if (!llama->layers.empty() && llama->layers[0].rope_long) positions = std::min<int>(positions, hparams.n_ctx_orig_yarn);
@@ -99,7 +100,7 @@ llama_context_ptr bg_model::new_context(llama_context_params params) const {
 
 const common_chat_templates *bg_model::chats() {
     std::lock_guard lock(templates_mutex);
-    require(has_chats(), "messages: the model has no chat template, so use /v1/completions");
+    require(!chat_template.empty(), "messages: the model has no chat template, so use /v1/completions");
     if (!templates) templates = common_chat_templates_init(llama.get(), chat_template);
     return templates.get();
 }
@@ -120,11 +121,11 @@ bg_result bg_describe(bg_model *model) {
         auto out = common_json::object(), layers = common_json::array(), ends = common_json::array();
         for (size_t i = 0; i < costs.size(); i++)
             layers.push_back(common_json::object({{"Cost", int64_t(costs[i])}, {"StateBytes", model->layers[i].exported_bytes()}}));
-        for (int token = 0; token < model->vocabulary && llama_vocab_type(model->vocab) != LLAMA_VOCAB_TYPE_NONE; token++)
+        for (int token = 0; token < model->vocabulary && model->specials.has_value(); token++)
             if (llama_vocab_is_eog(model->vocab, token)) ends.push_back(token);
         out["Architecture"] = llama.arch_name(), out["Layers"] = layers, out["HeadCost"] = llama.output ? ggml_nbytes(llama.output) : 0;
         out["Width"] = model->width, out["Vocabulary"] = model->vocabulary, out["Positions"] = model->positions, out["EndOfText"] = ends;
-        out["HasTokenizer"] = llama_vocab_type(model->vocab) != LLAMA_VOCAB_TYPE_NONE;
+        out["HasTokenizer"] = model->specials.has_value();
         try {
             out["TakesTools"] = common_chat_templates_get_caps(model->chats()).value("supports_tools", false);
         } catch (const std::exception &e) {

@@ -4,8 +4,11 @@
 #include <ggml-cpp.h>
 #include <llama-cpp.h>
 
+#include <optional>
+
 #include "cache.h"
 #include "mapping.h"
+#include "specials.h"
 
 struct bg_model {
     bg_model(const std::vector<std::string> &paths, const std::string &chat_template);
@@ -14,12 +17,12 @@ struct bg_model {
     llama_context_ptr new_context(llama_context_params params) const;
     // chats throws if the model has no chat template that works.
     const common_chat_templates *chats();
-    bool has_chats() const { return !chat_template.empty(); }
 
     std::vector<Mapping> files;
     std::vector<ggml_backend_buffer_ptr> buffers;
     llama_model_ptr llama;
     const llama_vocab *vocab;
+    std::optional<Specials> specials;  // if it has a tokenizer
     int width, vocabulary, positions;
     std::vector<LayerShape> layers;
 

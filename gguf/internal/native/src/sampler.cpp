@@ -1,7 +1,6 @@
 #include "sampler.h"
 
 #include <immintrin.h>
-#include <json-schema-to-grammar.h>
 #include <reasoning-budget.h>
 
 #include <algorithm>
@@ -53,18 +52,38 @@ llama_sampler *lazy_grammar(const llama_vocab *vocab, const std::string &rules, 
     return llama_sampler_init_grammar_lazy_patterns(vocab, rules.c_str(), "root", pointers.data(), pointers.size(), tokens.data(), tokens.size());
 }
 
-// opening returns the tokens with which the template begins a reply. A chat's grammar starts before them.
-llama_tokens opening(const llama_vocab *vocab, const std::string &text) {
-    auto tokens = common_tokenize(vocab, text, false, true);
-    // SentencePiece puts a space before any text.
-    if (!tokens.empty() && text[0] != ' ' && common_token_to_piece(vocab, tokens[0]) == " ") tokens.erase(tokens.begin());
-    return tokens;
+common_params_sampling sampling_of(const common_chat_session &session) {
+    common_params_sampling sampling;
+    session.apply_sampling(sampling);
+    return sampling;
 }
 
-bool ends_with_text(const llama_vocab *vocab, const llama_token *tokens, int count, const std::string &text) {
-    std::string tail;
-    while (count > 0 && tail.size() < text.size()) tail.insert(0, common_token_to_piece(vocab, tokens[--count]));
-    return string_ends_with(tail, text);
+bool waits_for_a_mark(const common_params_sampling &sampling) {
+    return sampling.grammar_lazy && std::all_of(sampling.grammar_triggers.begin(), sampling.grammar_triggers.end(), [](auto &trigger) {
+        return trigger.type == COMMON_GRAMMAR_TRIGGER_TYPE_TOKEN || trigger.type == COMMON_GRAMMAR_TRIGGER_TYPE_WORD;
+    });
+}
+
+llama_token byte_token(const llama_vocab *vocab, char byte) {
+    for (llama_token token = 0; token < llama_vocab_n_tokens(vocab); token++)
+        if (llama_vocab_get_attr(vocab, token) & LLAMA_TOKEN_ATTR_BYTE && common_token_to_piece(vocab, token)[0] == byte) return token;
+    throw std::runtime_error("the tokenizer cannot spell how the chat template begins a reply");
+}
+
+// opening returns tokens that spell how the template begins a reply. A chat's grammar starts before them.
+llama_tokens opening(const llama_vocab *vocab, const std::string &text) {
+    llama_tokens tokens;
+    size_t at = 0;
+    for (llama_token token : common_tokenize(vocab, text, false, true)) {
+        std::string piece = common_token_to_piece(vocab, token);
+        // SentencePiece adds spaces and drops some, so a token that is not in the text gives way to single bytes.
+        const size_t found = text.find(piece, at);
+        if (found == std::string::npos) continue;
+        while (at < found) tokens.push_back(byte_token(vocab, text[at++]));
+        tokens.push_back(token), at += piece.size();
+    }
+    while (at < text.size()) tokens.push_back(byte_token(vocab, text[at++]));
+    return tokens;
 }
 
 }  // namespace
@@ -100,33 +119,31 @@ Sampler::Sampler(bg_model &model, const common_json &options, const llama_token 
         add(llama_sampler_init_top_p(number("TopP", 1), 1));
         add(llama_sampler_init_min_p(number("MinP", 0), 1));
     }
-    if (options.contains("Tools") || options.contains("Schema")) add_grammar(options, prompt);
+    if (options.contains("Tools") || options.contains("Schema")) add_grammar(options);
 }
 
-void Sampler::add_grammar(const common_json &options, const llama_token *prompt) {
-    auto use = [&](llama_sampler *made) {
-        if (!made) throw std::runtime_error("its grammar is not valid: " + llama_errors());
-        grammar.reset(made);
-    };
-    // A prompt that is no chat gets bare JSON, without the template's marks around it.
-    if (!options.contains("Tools")) {
-        bool is_chat = model.has_chats() && (!prompt || ends_with_text(model.vocab, prompt, prompt_length, reply_session(model, options).generation_prompt()));
-        if (!is_chat) return use(llama_sampler_init_grammar(model.vocab, json_schema_to_grammar(options.at("Schema")).c_str(), "root"));
-    }
-    auto session = reply_session(model, options);
-    if (session.grammar().empty()) {
-        require(!options.contains("Schema") && options.value("ToolChoice", std::string()) != "required", "the model's chat template gives no grammar for it");
-        return;
-    }
-    common_params_sampling sampling;
-    session.apply_sampling(sampling);
+void Sampler::add_grammar(const common_json &options) {
+    const bool call_required = options.value("ToolChoice", std::string()) == "required";
+    // llama.cpp's grammar for a required call lets any text come first, and a small model may never
+    // get to the call. The grammar that waits for a call's opening mark begins with that mark, so it
+    // forces the call if it does not wait.
+    common_json relaxed = options;
+    if (call_required) relaxed["ToolChoice"] = "auto";
+    auto session = reply_session(model, relaxed);
+    auto sampling = sampling_of(session);
+    const bool forced = call_required && waits_for_a_mark(sampling);
+    if (call_required && !forced) session = reply_session(model, options), sampling = sampling_of(session);
+    if (session.grammar().empty()) return require(!options.contains("Schema") && !call_required, "the model's chat template gives no grammar for it");
+
+    waits = sampling.grammar_lazy && !forced;
+    grammar.reset(waits ? lazy_grammar(model.vocab, session.grammar(), sampling.grammar_triggers)
+                        : llama_sampler_init_grammar(model.vocab, session.grammar().c_str(), "root"));
+    if (!grammar) throw std::runtime_error("its grammar is not valid: " + llama_errors());
     const llama_tokens begun = opening(model.vocab, session.generation_prompt());
-    if (!sampling.grammar_lazy) {
-        use(llama_sampler_init_grammar(model.vocab, session.grammar().c_str(), "root"));
+    if (!sampling.grammar_lazy) {  // it covers the opening and any thinking
         for (llama_token token : begun) llama_sampler_accept(grammar.get(), token);
         return;
     }
-    use(lazy_grammar(model.vocab, session.grammar(), sampling.grammar_triggers));
     if (session.thinking_start_tag().empty() || session.thinking_end_tags().empty()) return;
     std::vector<llama_tokens> ends;
     for (auto &tag : session.thinking_end_tags()) ends.push_back(common_tokenize(model.vocab, tag, false, true));
@@ -151,7 +168,7 @@ void Sampler::accept(llama_token token) {
         // llama.cpp ends the process over some tokens that do not fit, and made-up input has such.
         if (constrained && fits(token)) llama_sampler_accept(grammar.get(), token);
         // The end of the thinking may be the start of a call.
-        if (!constrained && constrains())
+        if (waits && !constrained && constrains())
             if (auto *mark = common_reasoning_budget_get_end_match(thinking.get()))
                 for (llama_token part : *mark) llama_sampler_accept(grammar.get(), part);
     } catch (const std::exception &) {

@@ -14,7 +14,7 @@ public:
     const int prompt_length;
 
 private:
-    void add_grammar(const common_json &options, const llama_token *prompt);
+    void add_grammar(const common_json &options);
     void accept(llama_token token);
     bool constrains() const;
     bool fits(llama_token token);
@@ -25,8 +25,9 @@ private:
     bool greedy;
     int accepted;
     llama_sampler_ptr chain;
-    // A lazy grammar waits for the start of a tool call, and does not look for one while the model thinks.
+    // A grammar for calls rests while the model thinks, and may wait for the start of a call.
     llama_sampler_ptr grammar, thinking;
+    bool waits = false;
 };
 
 // find_logprobs fills in the chosen token's, and then those of the count - 1 likeliest.

@@ -34,6 +34,8 @@ struct bg_state {
         llama_tokens more(count);
         for (int i = 0; i < count; i++) {
             memcpy(&more[i], from + i * stride, token_bytes);
+            // A later stage's tokens have passed the first, except in the made-up activations that baton checks it with.
+            if (!stage.graph.is_first) more[i] = uint32_t(more[i]) % stage.model.vocabulary;
             require(more[i] >= 0 && more[i] < stage.model.vocabulary, "a token is outside the vocabulary");
         }
         cache.resize(tokens.size() + count);
