@@ -133,7 +133,7 @@ func TestFormatsAndRequiredCallsAreForced(t *testing.T) {
 	withEachTemplate(t, func(t *testing.T, _ string, m whole) {
 		const noThinking = `{"reasoning_effort":"none",`
 		for fields, want := range map[model.Fields]string{
-			model.Fields(noThinking + tools("") + `,"tool_choice":"required","parallel_tool_calls":false}`):    `^weather{\s*"city"\s*:\s*"(Oslo|Lima)"\s*}$`,
+			model.Fields(noThinking + tools("") + `,"tool_choice":"required","parallel_tool_calls":false}`):    `^\s*weather{\s*"city"\s*:\s*"(Oslo|Lima)"\s*}$`,
 			noThinking + `"response_format":{"type":"json_schema","json_schema":{"schema":{"enum":["Søk"]}}}}`: `^\s*"Søk"\s*$`,
 		} {
 			prompt, err := m.EncodeRequest([]model.ChatMessage{{Message: model.Message{Role: "user", Content: "the"}}}, fields)

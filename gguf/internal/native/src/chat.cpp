@@ -54,12 +54,16 @@ bg_result bg_encode_chat(bg_model *model, const char *options, const char *messa
 
 // llama.cpp parses the whole reply again for each token. bg_parser passes on what has been added.
 struct bg_parser {
-    enum Kind : uint32_t { text, reasoning, call, arguments };  // as model.DeltaKind
+    enum Kind : uint32_t { text, reasoning, call, arguments, end };  // as model.DeltaKind
 
-    bg_parser(bg_model &model, const common_json &options) : vocab(model.vocab), session(reply_session(model, options)) { session.apply_sampling(sampling); }
+    bg_parser(bg_model &model, const common_json &options)
+        : vocab(model.vocab), session(reply_session(model, options)), one_call(!options.value("ParallelCalls", false)) {
+        session.apply_sampling(sampling);
+    }
 
     std::string parse(int64_t token) {
         deltas.clear();
+        if (ended) return deltas;
         try {
             if (token < 0) {
                 tell(session.finish());
@@ -82,7 +86,7 @@ struct bg_parser {
 
 private:
     void add(Kind kind, const std::string &bytes) {
-        if (!bytes.empty()) deltas += bytes_of(std::vector<uint32_t>{kind, uint32_t(bytes.size())}) + bytes;
+        if (!bytes.empty() || kind == end) deltas += bytes_of(std::vector<uint32_t>{kind, uint32_t(bytes.size())}) + bytes;
     }
 
     void extend(Kind kind, std::string &said, const std::string &now) {
@@ -93,6 +97,10 @@ private:
         extend(reasoning, told.reasoning_content, now.reasoning_content);
         extend(text, told.content, now.content);
         for (size_t i = std::max<size_t>(told.tool_calls.size(), 1) - 1; i < now.tool_calls.size() && !now.tool_calls[i].name.empty(); i++) {
+            if (i > 0 && one_call) {  // which not all of llama.cpp's grammars see to
+                ended = true;
+                return add(end, "");
+            }
             if (i == told.tool_calls.size()) told.tool_calls.emplace_back(), add(call, now.tool_calls[i].name);
             extend(arguments, told.tool_calls[i].arguments, now.tool_calls[i].arguments);
         }
@@ -101,6 +109,8 @@ private:
     const llama_vocab *vocab;
     common_chat_session session;
     common_params_sampling sampling;
+    const bool one_call;
+    bool ended = false;
     common_chat_msg told;
     std::string deltas, unparsed;
 };

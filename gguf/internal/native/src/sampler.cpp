@@ -126,7 +126,7 @@ void Sampler::add_grammar(const common_json &options) {
     const bool call_required = options.value("ToolChoice", std::string()) == "required";
     // llama.cpp's grammar for a required call lets any text come first, and a small model may never
     // get to the call. The grammar that waits for a call's opening mark begins with that mark, so it
-    // forces the call if it does not wait.
+    // forces the call if it does not wait, and if the reply may not end first.
     common_json relaxed = options;
     if (call_required) relaxed["ToolChoice"] = "auto";
     auto session = reply_session(model, relaxed);
@@ -135,7 +135,7 @@ void Sampler::add_grammar(const common_json &options) {
     if (call_required && !forced) session = reply_session(model, options), sampling = sampling_of(session);
     if (session.grammar().empty()) return require(!options.contains("Schema") && !call_required, "the model's chat template gives no grammar for it");
 
-    waits = sampling.grammar_lazy && !forced;
+    waits = sampling.grammar_lazy && !forced, owes_call = forced;
     grammar.reset(waits ? lazy_grammar(model.vocab, session.grammar(), sampling.grammar_triggers)
                         : llama_sampler_init_grammar(model.vocab, session.grammar().c_str(), "root"));
     if (!grammar) throw std::runtime_error("its grammar is not valid: " + llama_errors());
@@ -153,10 +153,16 @@ void Sampler::add_grammar(const common_json &options) {
 
 bool Sampler::constrains() const { return grammar && !(thinking && common_reasoning_budget_get_state(thinking.get()) == REASONING_BUDGET_COUNTING); }
 
+void Sampler::apply_grammar(llama_token_data_array &candidates) {
+    llama_sampler_apply(grammar.get(), &candidates);
+    for (size_t i = 0; owes_call && i < candidates.size; i++)
+        if (llama_vocab_is_eog(model.vocab, candidates.data[i].id)) candidates.data[i].logit = -INFINITY;
+}
+
 bool Sampler::fits(llama_token token) {
     llama_token_data one{token, 0, 0};
     llama_token_data_array only{&one, 1, -1, false};
-    llama_sampler_apply(grammar.get(), &only);
+    apply_grammar(only);
     return std::isfinite(one.logit);
 }
 
@@ -167,6 +173,7 @@ void Sampler::accept(llama_token token) {
     try {
         // llama.cpp ends the process over some tokens that do not fit, and made-up input has such.
         if (constrained && fits(token)) llama_sampler_accept(grammar.get(), token);
+        if (constrained && owes_call) owes_call = string_strip(common_token_to_piece(model.vocab, token)).empty();
         // The end of the thinking may be the start of a call.
         if (waits && !constrained && constrains())
             if (auto *mark = common_reasoning_budget_get_end_match(thinking.get()))
@@ -182,7 +189,7 @@ llama_token Sampler::draw(const float *logits, int position, bool by_grammar) {
     for (int i = 0; i < model.vocabulary; i++) data[i] = {i, logits[i], 0};
     llama_token_data_array all{data.data(), data.size(), -1, false};
     if (by_grammar) {
-        llama_sampler_apply(grammar.get(), &all);
+        apply_grammar(all);
         require(std::any_of(data.begin(), data.end(), [](auto &d) { return std::isfinite(d.logit); }), "no token fits the grammar");
     }
     llama_sampler_apply(chain.get(), &all);

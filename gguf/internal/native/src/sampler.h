@@ -17,6 +17,7 @@ private:
     void add_grammar(const common_json &options);
     void accept(llama_token token);
     bool constrains() const;
+    void apply_grammar(llama_token_data_array &candidates);
     bool fits(llama_token token);
     llama_token draw(const float *logits, int position, bool by_grammar);
 
@@ -27,7 +28,7 @@ private:
     llama_sampler_ptr chain;
     // A grammar for calls rests while the model thinks, and may wait for the start of a call.
     llama_sampler_ptr grammar, thinking;
-    bool waits = false;
+    bool waits = false, owes_call = false;
 };
 
 // find_logprobs fills in the chosen token's, and then those of the count - 1 likeliest.
