@@ -171,6 +171,9 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 		tuning.ShareCgroup(p.Node.Context(), s.SetMemory)
 	}
 	go s.run(prepared.Engine)
+	if freezable, ok := prepared.Engine.(model.Freezable); ok {
+		go worker.AbandonIfFrozen(p.Node.Context(), freezable, func(ctx context.Context) bool { return p.MayHavePeer(ctx, info) })
+	}
 
 	name := func(replica int) string {
 		p.Info.Replica = replica

@@ -168,6 +168,16 @@ type Watched interface {
 	Lifetime() context.Context
 }
 
+// Freezable is an [Engine] that can freeze while its stage runs on, as one in another process can. A stage
+// with a peer gives up an engine that stays frozen for 2 s. Both methods may be called during a call.
+type Freezable interface {
+	// Frozen returns the cause if the engine is in a call, and has done no work since it was last asked.
+	// An engine that is only slow, or is waiting for a core, is not frozen.
+	Frozen() error
+	// Abandon has the engine lost. Its call returns an error that wraps [ErrEngineLost] and the cause.
+	Abandon(cause error)
+}
+
 // Limited is an [Engine] that cannot take calls of any size.
 type Limited interface {
 	Limits() Limits

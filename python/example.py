@@ -204,6 +204,7 @@ class Transformer(Model):
             end_of_text=(END_OF_TEXT,),
             state_ignores_sampling=True,
             inexact=self.inexact,
+            never_sleeps=True,
         )
 
     def load(self, stage: int) -> Stage:

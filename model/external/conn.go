@@ -30,6 +30,7 @@ type conn struct {
 	turn    sync.Mutex
 	request []byte      // guarded by turn
 	awaited atomic.Bool // a call wants a reply, and is done with the last one's body
+	calls   atomic.Uint64
 	replies chan frame
 	unread  atomic.Bool // the engine hung up before it had read the last request
 
@@ -185,6 +186,7 @@ func (c *conn) send(request call) error {
 		return fmt.Errorf("a request has %d bytes, and the limit is %d", size, maxBodyBytes)
 	}
 	littleEndian.PutUint32(c.request[1:], uint32(size))
+	c.calls.Add(1)
 	c.awaited.Store(true)
 	if _, err := c.socket.Write(c.request); err != nil {
 		c.unread.Store(true)

@@ -19,10 +19,13 @@ type engine struct {
 	stage  int
 	limits model.Limits
 	notes  bool // follow the outputs
+
+	neverSleeps bool
+	vigil       vigil
 }
 
-func load(c *conn, stage int, notes bool) (*engine, error) {
-	e := &engine{conn: c, stage: stage, notes: notes}
+func load(c *conn, stage int, described description) (*engine, error) {
+	e := &engine{conn: c, stage: stage, notes: described.Notes, neverSleeps: described.NeverSleeps}
 	err := c.do(call{
 		kind:  askLoad,
 		write: func(dst []byte) []byte { return appendInt(dst, stage) },

@@ -164,7 +164,7 @@ func (m *Model) Load(stage int) (model.Engine, error) {
 	if loaded := m.engines[stage]; loaded != nil && loaded.conn == c {
 		return loaded, nil
 	}
-	loaded, err := load(c, stage, m.described.Notes)
+	loaded, err := load(c, stage, m.described)
 	if err != nil {
 		return nil, err
 	}

@@ -91,6 +91,8 @@ type description struct {
 	StateFields          []string      `json:"state_fields"`
 	// LongestCall is in seconds.
 	LongestCall float64 `json:"longest_call"`
+	// NeverSleeps says that some thread of the engine computes throughout every call.
+	NeverSleeps bool `json:"never_sleeps"`
 	// Notes says that outputs are followed by a u32 count, and a record (step, offset, note) for each note.
 	Notes  bool `json:"notes"`
 	Parses bool `json:"parses"`

@@ -54,6 +54,8 @@ class Spec:
 
     A stage whose engine takes longer exits, and its requests go on elsewhere. 0 means the limit, 23.
     """
+    never_sleeps: bool = False
+    """Some thread computes throughout every call, so an engine that is asleep in one for 2 s has hung."""
     token_names: dict[int, str] = field(default_factory=dict, hash=False)
     """What /tokenize shows for tokens that have no bytes, such as "<|im_end|>"."""
 

@@ -24,6 +24,17 @@ from .model import (
 )
 
 PROTOCOL = 1
+OPTIONAL = (
+    "fields",
+    "state_fields",
+    "longest_call",
+    "no_export",
+    "never_sleeps",
+    "token_names",
+    "notes",
+    "parses",
+)
+"""The members of a description that are left out unless they are set."""
 TOKEN_BYTES = 4
 MAX_BODY_BYTES = 1 << 30
 JOIN_BYTES = 1 << 17  # a longer body costs more to copy behind its header than to write apart
@@ -164,7 +175,7 @@ class Session:
         description = dataclasses.asdict(self.spec)
         description["notes"] = bool(self.spec.fields)
         description["parses"] = type(self.model).new_parser is not Model.new_parser
-        for name in ("fields", "state_fields", "longest_call", "no_export", "token_names", "notes", "parses"):
+        for name in OPTIONAL:
             if not description[name]:
                 del description[name]  # an older baton refuses what it does not know
         return json.dumps(description).encode()

@@ -11,7 +11,7 @@ import time
 import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -62,6 +62,13 @@ def pythons_of(node: Process) -> list[int]:
 def python_of(node: Process) -> int:
     (pid,) = pythons_of(node)
     return pid
+
+
+def wake(pids: list[int]) -> None:
+    """Let stopped engines go on. On a slow machine, their stages may have given them up."""
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGCONT)
 
 
 class Cluster:
@@ -124,8 +131,7 @@ class Cluster:
             victim = self.busy_stage()
             fault(victim)
         finally:
-            for pid in first_stages:
-                os.kill(pid, signal.SIGCONT)
+            wake(first_stages)
         return [*text, *stream]
 
 
@@ -167,6 +173,16 @@ def test_a_chat_goes_on_through(cluster: Cluster, fault: str) -> None:
     assert len(expected) == TOKENS
     assert cluster.chat_through(strike) == expected
     eventually(lambda: not ended & running().keys())
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only there does a stage watch its engine's processes")
+def test_a_stopped_python_is_given_up_before_its_longest_call(cluster: Cluster) -> None:
+    expected = list(cluster.chat())
+    assert cluster.chat_through(lambda stage: os.kill(python_of(stage), signal.SIGSTOP)) == expected
+    logs = cluster.folder / "logs"
+    eventually(
+        lambda: any("is stopped in a call" in log.read_text() for log in logs.glob("example-*-s1.log"))
+    )
 
 
 def test_an_inexact_chat_goes_on_through_a_kill(tmp_path: Path) -> None:

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from test_cluster import BATON, EXAMPLE, PATIENCE, ROOT, TOKENS, Cluster, python_of, pythons_of, up
+from test_cluster import BATON, EXAMPLE, PATIENCE, ROOT, TOKENS, Cluster, python_of, pythons_of, up, wake
 
 CALLER = ["env", f"PYTHONPATH={ROOT / 'python'}", sys.executable, str(Path(__file__).with_name("caller.py"))]
 TOOL = {"type": "function", "function": {"name": "note"}}
@@ -71,8 +71,7 @@ def test_a_tool_call_survives_the_last_stage_and_the_parser(tmp_path: Path) -> N
             os.kill(tokenizer, signal.SIGKILL)
             os.kill(parser, signal.SIGKILL)
         finally:
-            for pid in first_stages:
-                os.kill(pid, signal.SIGCONT)
+            wake(first_stages)
         assert [*begun, *stream] == expected
 
         assert list(chat(cluster, max_tokens=1))[1]["delta"]["content"].isdigit()

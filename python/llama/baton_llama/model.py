@@ -71,6 +71,7 @@ class Llama(Model):
             end_of_text=tuple(sorted((self.folder.end_of_text() | {self.tokenizer.eos_token_id}) - {None})),
             state_ignores_sampling=True,
             inexact=not self.options.exact,
+            never_sleeps=self.options.device == "cpu",
             fields=(*sampling.FIELDS, *self.chat.fields),
             token_names={
                 token: added.content
