@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 	"unique"
 
@@ -65,7 +64,7 @@ func (p payer) compare(other payer) int {
 	return cmp.Or(cmp.Compare(p.key, other.key), cmp.Compare(p.tier, other.tier))
 }
 
-// request is what a sum needs of a line. It is small, since there is one for every id.
+// request is what a sum needs of a line.
 type request struct {
 	payer                  unique.Handle[payer]
 	day                    int32
@@ -163,37 +162,10 @@ func merge(further, other request) request {
 	return further
 }
 
-// ledger has the furthest line of each request. Its shards let files be read side by side.
-type ledger [256]struct {
-	mu       sync.Mutex
-	requests map[requestID]request
-}
-
-func (l *ledger) add(id requestID, next *line) {
-	shard, r := &l[id[len(id)-1]], requestOf(next)
-	shard.mu.Lock()
-	defer shard.mu.Unlock()
-	if shard.requests == nil {
-		shard.requests = map[requestID]request{}
-	}
-	if known, found := shard.requests[id]; found {
-		r = merge(r, known)
-	}
-	shard.requests[id] = r
-}
-
-func (l *ledger) empty() bool {
-	for i := range l {
-		if len(l[i].requests) > 0 {
-			return false
-		}
-	}
-	return true
-}
-
 // Sum reads files and folders. It fails for a line that is neither a record nor the start of one.
 func Sum(ctx context.Context, paths []string) (Report, error) {
 	var all ledger
+	defer all.close()
 	readings := map[string]*reading{}
 	// A file may be renamed or packed between the listing and the reading, so the sum ends with a listing that has nothing new.
 	for {
@@ -213,7 +185,10 @@ func Sum(ctx context.Context, paths []string) (Report, error) {
 		if all.empty() {
 			return Report{}, fmt.Errorf("found no usage record in %s", strings.Join(paths, ", "))
 		}
-		report := all.sum()
+		report, err := all.sum()
+		if err != nil {
+			return Report{}, err
+		}
 		report.Skipped = found.skipped
 		for _, r := range readings {
 			report.Torn += uint64(r.torn)
@@ -251,39 +226,37 @@ func (l *ledger) readNew(ctx context.Context, files []string, readings map[strin
 	return group.Wait()
 }
 
-func (l *ledger) sum() Report {
+func (l *ledger) sum() (Report, error) {
 	type place struct {
 		day   int32
 		payer unique.Handle[payer]
 	}
 	report, rows := Report{Rows: []Row{}}, map[place]int{}
-	for i := range l {
-		for _, r := range l[i].requests {
-			if r.progress == noRequest {
-				report.Dropped += uint64(r.output)
-				continue
-			}
-			if r = r.billed(); !r.answered() && r.prompt == 0 {
-				report.Unanswered++
-				continue
-			}
-			at, found := rows[place{r.day, r.payer}]
-			if !found {
-				at = len(report.Rows)
-				rows[place{r.day, r.payer}] = at
-				day := time.Unix(int64(r.day)*secondsPerDay, 0).UTC().Format(time.DateOnly)
-				report.Rows = append(report.Rows, Row{Day: day, Key: r.payer.Value().key, Tier: r.payer.Value().tier})
-			}
-			report.Rows[at].add(r)
-			if r.progress == unended {
-				report.Unended++
-			}
+	err := l.each(func(r request) {
+		if r.progress == noRequest {
+			report.Dropped += uint64(r.output)
+			return
 		}
-	}
+		if r = r.billed(); !r.answered() && r.prompt == 0 {
+			report.Unanswered++
+			return
+		}
+		at, found := rows[place{r.day, r.payer}]
+		if !found {
+			at = len(report.Rows)
+			rows[place{r.day, r.payer}] = at
+			day := time.Unix(int64(r.day)*secondsPerDay, 0).UTC().Format(time.DateOnly)
+			report.Rows = append(report.Rows, Row{Day: day, Key: r.payer.Value().key, Tier: r.payer.Value().tier})
+		}
+		report.Rows[at].add(r)
+		if r.progress == unended {
+			report.Unended++
+		}
+	})
 	slices.SortFunc(report.Rows, func(a, b Row) int {
 		return cmp.Or(cmp.Compare(a.Day, b.Day), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Tier, b.Tier))
 	})
-	return report
+	return report, err
 }
 
 func (row *Row) add(r request) {

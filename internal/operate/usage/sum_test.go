@@ -131,7 +131,7 @@ func TestARequestIsBilledAtTheHighestTierThatGaveItAToken(t *testing.T) {
 			lines[i].Accepted = time.Unix(0, 0)
 			all.add(requestID{}, lines[i])
 		}
-		if got := all.sum().Rows; !slices.Equal(got, want) {
+		if got, _ := all.sum(); !slices.Equal(got.Rows, want) {
 			t.Errorf("in the order %v, got %+v", order, got)
 		}
 	}
@@ -145,7 +145,8 @@ func TestAReplayIsNotBilledAsCached(t *testing.T) {
 		for _, i := range order {
 			all.add(requestID{}, lines[i])
 		}
-		if got := all.sum().Rows[0]; got.CachedTokens != 64 || got.OutputTokens != 10 {
+		report, _ := all.sum()
+		if got := report.Rows[0]; got.CachedTokens != 64 || got.OutputTokens != 10 {
 			t.Errorf("in the order %v, got %+v", order, got)
 		}
 	}
