@@ -67,6 +67,33 @@ func TestManyStoresHoldUpNoOtherSync(t *testing.T) {
 	})
 }
 
+func TestADiskWhoseEverySyncIsSlowIsStillUsed(t *testing.T) {
+	for _, delay := range []time.Duration{30 * time.Millisecond, 100 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			const bytesPerSecond = 200e6
+			null, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			f := newFile(null, func(*os.File) (usage, error) { return usage{}, nil })
+			t.Cleanup(f.Close)
+			f.writeBack = func(*os.File) error {
+				select {
+				case <-time.After(delay + time.Duration(f.window.used)*time.Second/bytesPerSecond):
+				case <-t.Context().Done():
+				}
+				return nil
+			}
+			var written atomic.Int64
+			flood(t, f, &written)
+			time.Sleep(4 * time.Second)
+			if rate := float64(written.Load()) / 4; rate < 20e6 {
+				t.Errorf("with %v for a sync, the store wrote only %.0f bytes a second", delay, rate)
+			}
+		})
+	}
+}
+
 func BenchmarkSyncBesideOneStore(b *testing.B)   { syncBeside(b, 1) }
 func BenchmarkSyncBesideManyStores(b *testing.B) { syncBeside(b, 72) }
 
