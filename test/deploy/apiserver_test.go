@@ -87,3 +87,26 @@ func TestARealAPIServerTakesTheManifestsAndRefusesMistakes(t *testing.T) {
 		}
 	}
 }
+
+// No pod runs, so an install that waits fails. Helm then takes the next try for an upgrade.
+func TestOnlyARetriedInstallConfirmsAFirstStartAsAnUpgrade(t *testing.T) {
+	api := startAPIServer(t)
+	helm := func(args ...string) (string, error) {
+		command := exec.Command("helm", append(args, "--kubeconfig", api.config)...)
+		command.Env = []string{"HOME=" + api.folder}
+		output, err := command.CombinedOutput()
+		return string(output), err
+	}
+	for try, step := range []struct {
+		flag            string
+		fails, confirms bool
+	}{{"--wait", true, false}, {"--wait", true, true}, {"--no-hooks", false, true}, {"--wait", true, false}, {"--no-hooks", false, false}} {
+		output, err := helm("upgrade", "--install", "baton", chart, "--set", "models.fake.stages=1", "--timeout=1s", step.flag)
+		if (err != nil) != step.fails {
+			t.Fatalf("try %d gives %v: %s", try, err, output)
+		}
+		if hooks := must(helm("get", "hooks", "baton")); strings.Contains(hooks, "hook: post-upgrade") != step.confirms {
+			t.Errorf("try %d has the hooks %s", try, hooks)
+		}
+	}
+}
