@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"bufio"
 	"io"
 	"net/http"
 	"slices"
@@ -9,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/http/keepalive"
 	"fernhollow.example/baton/model"
 )
 
@@ -151,12 +151,16 @@ func TestSlowReaders(t *testing.T) {
 }
 
 // Otherwise a load balancer takes a preempted stream's gateway for frozen.
-func TestAPlainStreamThatWaitsSendsComments(t *testing.T) {
+func TestAPlainStreamThatWaitsSendsEmptyChunks(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t).start(1)
 	f := c.front(func(s *Server) { s.connections.plainGap = 2 * timerGrain })
 	defer c.holdAt(0)()
-	want := strings.Repeat(keepalive.Comment, 2)
-	got, _ := io.ReadAll(io.LimitReader(f.post(ask(`"stream":true`)).Body, int64(len(want))))
-	wantSame(t, string(got), want)
+	lines := bufio.NewScanner(f.post(ask(`"stream":true`)).Body)
+	for range 2 {
+		lines.Scan()
+		_, choices, _ := strings.Cut(lines.Text(), `"choices":`)
+		wantSame(t, choices, `[{"index":0,"text":"","logprobs":null,"finish_reason":null}]}`)
+		wantSame(t, lines.Scan() && lines.Text() == "", true)
+	}
 }

@@ -25,6 +25,7 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/http/connlimit"
+	"fernhollow.example/baton/internal/http/keepalive"
 	"fernhollow.example/baton/internal/http/mux"
 	"fernhollow.example/baton/internal/http/requestid"
 	"fernhollow.example/baton/internal/http/responses"
@@ -37,7 +38,7 @@ const (
 	requestIDHeader = "X-Request-Id"
 
 	headerTimeout = 5 * time.Second
-	idleTimeout   = 2 * time.Minute // longer than the usual load balancer's, so that it closes first
+	idleTimeout   = keepalive.IdleTimeout
 )
 
 // Config describes a [Server]. Gateway and Tokenizer are required.

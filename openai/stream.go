@@ -206,12 +206,19 @@ func (s *eventStream) addToken(token model.Token, next piece) {
 
 func (s *eventStream) silence() time.Duration { return time.Since(s.began) - s.sentAt }
 
-// keepAlive sends a comment if one is due, and returns the time until the next could be.
+// keepAlive sends a comment or an empty event if one is due, and returns the time until the next could be.
 func (s *eventStream) keepAlive() time.Duration {
 	if silent := s.silence(); silent < s.gap-timerGrain {
 		return inStep(s.gap - silent)
 	}
-	s.buffer = append(s.buffer, keepalive.Comment...)
+	switch {
+	case s.Resumable:
+		s.buffer = append(s.buffer, keepalive.Comment...)
+	case s.response != nil:
+		s.buffer = s.response.AppendFiller(s.buffer)
+	default:
+		s.endEvent(s.reply.appendChoice(s.beginEvent(), piece{}, nil, "", s.count))
+	}
 	if s.Resumable && (s.KeepsStartCursor || s.Stays) {
 		s.buffer = append(s.generation.AppendCursor(append(s.buffer, keepalive.CursorPrefix...), s.count), '\n')
 	}

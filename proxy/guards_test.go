@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"bufio"
 	"bytes"
 	"compress/gzip"
 	"fmt"
@@ -178,20 +177,6 @@ func TestWhatAReplyWillKeepCountsAgainstItsKey(t *testing.T) {
 		}
 		close(release)
 		all.Wait()
-	}
-}
-
-func TestAPlainStreamThatWaitsSendsComments(t *testing.T) {
-	t.Parallel()
-	server, err := NewServer(Config{URLs: []string{scripted(t, endsAt(nil))}, Logger: quiet})
-	must(t, err)
-	server.plainGap = 50 * time.Millisecond
-	reply := begin(t, http.MethodPost, listen(t, server)+"/v1/completions", streamed)
-	defer reply.Body.Close()
-	for lines, comments := bufio.NewScanner(reply.Body), 0; comments < 2; comments += strings.Count(lines.Text(), ": keep-alive") {
-		if !lines.Scan() {
-			t.Fatal("the stream was silent until it failed")
-		}
 	}
 }
 

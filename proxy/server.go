@@ -32,7 +32,7 @@ import (
 const (
 	maxRequests   = 20_000
 	headerTimeout = 5 * time.Second
-	idleTimeout   = 2 * time.Minute
+	idleTimeout   = keepalive.IdleTimeout
 	// probeTimeout is how long /ready asks the gateways, when no pulse says that one is ready.
 	probeTimeout = 500 * time.Millisecond
 	// lastWords is how long clients get to read that a drain has cut them off.

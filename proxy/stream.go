@@ -36,6 +36,8 @@ type eventWriter struct {
 	control *http.ResponseController
 	sentAt  time.Time
 	armed   time.Time // when the write deadline was last moved
+	// unsent means that a response has events in the buffer, which no filler may overtake.
+	unsent bool
 }
 
 // sendStream accepts the request, and sends its events and its ending. A failed write cancels ctx.
@@ -58,8 +60,11 @@ func sendStream(w http.ResponseWriter, r *http.Request, c *completion, events *r
 	if c.resumable && r.Header.Get(resume.StartHeader) != "" {
 		events.OnRenewal = e.addRenewal
 	}
-	defer e.keepAlive(gap)()
-	if err := e.addAll(events); err != nil {
+	stop := sync.OnceFunc(e.keepAlive(gap))
+	defer stop()
+	err := e.addAll(events)
+	stop() // nothing may follow the ending
+	if err != nil {
 		if c.resumable && errors.Is(err, resume.ErrSuperseded) { // as from a gateway, so a client that still reads will resume
 			e.buffer = append(e.buffer, keepalive.Superseded+"\n"...)
 		} else {
@@ -90,7 +95,10 @@ func (e *eventWriter) addAll(events *resume.Stream) error {
 // add leaves out what only the proxy asked for.
 func (e *eventWriter) add(event resume.Event) (err error) {
 	if e.response != nil {
+		e.mu.Lock() // a filler is an event of the response too
+		defer e.mu.Unlock()
 		e.buffer, err = e.appendResponseEvents(e.buffer, event.Data)
+		e.unsent = len(e.buffer) > 0
 		return err
 	}
 	if !e.resumable && !event.HasToken {
@@ -141,6 +149,7 @@ func (e *eventWriter) write(lines []byte) {
 	defer e.mu.Unlock()
 	e.beforeWrite()
 	_, _ = e.w.Write(lines)
+	e.unsent = false
 }
 
 // beforeWrite moves the deadline at most once a second.
@@ -152,7 +161,7 @@ func (e *eventWriter) beforeWrite() {
 	}
 }
 
-// keepAlive fills silences with comments until stop returns. The gateway's own would not do: they
+// keepAlive fills silences until stop returns. The gateway's own would not do: they
 // cease just when the client should stay and let the proxy resume.
 func (e *eventWriter) keepAlive(gap time.Duration) (stop func()) {
 	e.mu.Lock()
@@ -166,7 +175,7 @@ func (e *eventWriter) keepAlive(gap time.Duration) (stop func()) {
 		}
 		if time.Since(e.sentAt) >= gap {
 			e.beforeWrite()
-			_, _ = io.WriteString(e.w, keepalive.Comment)
+			_, _ = e.w.Write(e.filler())
 			_ = e.control.Flush()
 		}
 		timer.Reset(gap - time.Since(e.sentAt))

@@ -1,6 +1,7 @@
 package responses
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -85,6 +86,21 @@ func (r *Reply) Append(dst, data []byte) ([]byte, error) {
 	return dst, err
 }
 
+// HasBegun reports whether [Reply.Append] has taken a chunk.
+func (r *Reply) HasBegun() bool { return r.response.ID != "" }
+
+// AppendFiller appends an event that changes nothing, for a stream that has long been silent.
+func (r *Reply) AppendFiller(dst []byte) []byte {
+	r.events = dst
+	if open := cmp.Or(r.text, r.call); open != nil {
+		r.emit(open.kind.textEvents+".delta", open.textEvent("delta", ""))
+	} else if r.response.Status == inProgress {
+		r.emit("response.in_progress", members{"response": &r.response})
+	}
+	dst, r.events = r.events, nil
+	return dst
+}
+
 // Size returns the bytes that are kept for the ending: the fields that it repeats, and the output so far.
 // It is 0 for a nil reply.
 func (r *Reply) Size() int {
@@ -113,7 +129,9 @@ func (r *Reply) add(data []byte) error {
 		r.emit("error", members{"code": c.Error["code"], "message": c.Error["message"], "param": c.Error["param"], "error": c.Error})
 		return nil
 	}
-	if r.response.ID == "" {
+	// A proxy's filler may come first, and has neither of these.
+	r.response.Version, r.response.Tier = cmp.Or(r.response.Version, c.Version), cmp.Or(r.response.Tier, c.Tier)
+	if !r.HasBegun() {
 		r.begin(&c)
 	}
 	choice := &c.Choices[0]
@@ -145,8 +163,7 @@ func (r *Reply) countReasoning(c *chunk) {
 func (r *Reply) begin(c *chunk) {
 	r.id = strings.TrimPrefix(c.ID, "chatcmpl-")
 	p := &r.response
-	p.ID, p.Created, p.Model, p.Version, p.Status, p.Output = "resp_"+r.id, c.Created, c.Model, c.Version, inProgress, []members{}
-	p.Tier = c.Tier
+	p.ID, p.Created, p.Model, p.Status, p.Output = "resp_"+r.id, c.Created, c.Model, inProgress, []members{}
 	r.emit("response.created", members{"response": p})
 	r.emit("response.in_progress", members{"response": p})
 }
