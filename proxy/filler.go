@@ -38,7 +38,7 @@ func (e *eventWriter) emptyChunk(choice string) []byte {
 		choice += `,"token_ids":[]`
 	}
 	id := cursors.IDIn(e.events.Header().Get(resume.StartHeader))
-	model, _ := json.Marshal(e.Route.Model) // a string cannot fail
+	model, _ := json.Marshal(e.Model) // a string cannot fail
 	return fmt.Appendf(nil, `{"id":"%s%s","object":"%s","created":%d,"model":%s,"choices":[{"index":0,%s,"finish_reason":null}]}`,
 		prefix, id, object, id.Created().Unix(), model, choice)
 }
