@@ -54,6 +54,9 @@ type Request struct {
 	Ticket string
 	// FirstTry says that the ticket has not been sent before. That saves asking every stage for an earlier try's work.
 	FirstTry bool
+	// Cell, from [Gateway.Cell], says that no other cell may run this try, and that all earlier ones with the ticket have said
+	// the same. A retry then asks only that cell's stages. If it is not to run there, it gets an [OtherCellError].
+	Cell string
 	// KeepsStartCursor says that the client keeps the cursor of the stream's start, so that a drain
 	// can hand it off before its first token.
 	KeepsStartCursor bool
@@ -144,6 +147,9 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 	}
 	mayHaveStarted := request.Cursor != "" || place.Ticketed() && !request.FirstTry
 	order.Retried = mayHaveStarted && brought.Where.Generation == 0 && len(request.Seen) == 0
+	if request.Cursor == "" {
+		order.Cell = request.Cell
+	}
 	if order.Sampling.Seed == 0 {
 		order.Sampling.Seed = place.ID.Seed()
 	}

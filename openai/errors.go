@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/base/ticket"
 	"fernhollow.example/baton/model"
 )
 
@@ -25,6 +26,7 @@ type apiError struct {
 	param      string // the field at fault, if one is
 	message    string
 	retryAfter time.Duration
+	cell       string // where the request would better go, if known
 }
 
 func (e *apiError) Error() string { return e.message }
@@ -57,6 +59,9 @@ func unknownModel(asked, served string) *apiError {
 func explain(err error) *apiError {
 	if known, ok := errors.AsType[*apiError](err); ok {
 		return known
+	}
+	if other, ok := errors.AsType[*baton.OtherCellError](err); ok {
+		return &apiError{status: http.StatusMisdirectedRequest, code: "other_cell", message: err.Error(), cell: other.Cell}
 	}
 	switch {
 	case errors.Is(err, baton.ErrNoLiveStage):
@@ -129,6 +134,8 @@ func (e *apiError) write(w http.ResponseWriter) {
 		w.Header().Set("X-Should-Retry", "false")
 	case e.status == http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", "Bearer")
+	case e.cell != "":
+		w.Header().Set(ticket.CellHeader, e.cell)
 	}
 	if e.status == http.StatusServiceUnavailable {
 		// A load balancer moves only new connections, so a client that kept this one would be refused again.

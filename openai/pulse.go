@@ -25,6 +25,7 @@ const (
 // Every line rests on a fresh reading under the gateway's lock, so a wedged gateway falls silent.
 type pulses struct {
 	read     func() baton.Pulse
+	cell     func() (name string, borrows bool)
 	model    string // the members that say what the gateway serves
 	process  string
 	arrivals *arrivals
@@ -37,7 +38,7 @@ type pulses struct {
 }
 
 func newPulses(gateway *baton.Gateway, read func() baton.Pulse, arrivals *arrivals) *pulses {
-	p := &pulses{read: read, process: rand.Text(), arrivals: arrivals, stopping: make(chan struct{})}
+	p := &pulses{read: read, cell: gateway.Cell, process: rand.Text(), arrivals: arrivals, stopping: make(chan struct{})}
 	p.model = fmt.Sprintf(`"model":%s,"version":"%s"`, quote(gateway.Spec().Name), gateway.ModelVersion())
 	p.stop = sync.OnceFunc(func() { close(p.stopping) })
 	return p
@@ -93,6 +94,9 @@ func (p *pulses) latest() []byte {
 			marks, part, parts := p.arrivals.marks()
 			list, _ := json.Marshal(marks) // numbers cannot fail
 			p.line = fmt.Appendf(p.line, `,"waited":%d,"waiting":%s,"part":%d,"parts":%d`, waited, list, part, parts)
+		}
+		if cell, borrows := p.cell(); cell != "" {
+			p.line = fmt.Appendf(p.line, `,"cell":%q,"borrows":%t`, cell, borrows)
 		}
 		if pulse.Share.Serial > 0 {
 			p.line = fmt.Appendf(p.line, `,"share_serial":%d`, pulse.Share.Serial)

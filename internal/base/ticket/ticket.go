@@ -17,6 +17,10 @@ const Header = "Baton-Ticket"
 // FirstHeader says, with any value, that no earlier try with the ticket can have started.
 const FirstHeader = "Baton-First-Try"
 
+// CellHeader names the only cell that may run a try, and that any earlier try with the ticket has named too.
+// In the answer to a try that cannot run there, it may name a better cell.
+const CellHeader = "Baton-Cell"
+
 // Lifetime is how far a ticket's date may be from a gateway's wall clock, for the ticket to count.
 const Lifetime = 2 * time.Minute
 

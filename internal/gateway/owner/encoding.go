@@ -7,7 +7,7 @@ import (
 
 // This file lets a request pass from one gateway to another.
 
-// Fields writes or reads a request, all but Patient: each gateway has its own time to wait.
+// Fields writes or reads a request, all but Patient, since each gateway has its own time to wait, and Cell, which keeps it from passing.
 func (r *Request) Fields(c *codec.Codec) {
 	codec.List(c, &r.Prompt, (*codec.Codec).Uint32)
 	codec.List(c, &r.Seen, (*codec.Codec).Uint32)
@@ -20,6 +20,7 @@ func (r *Request) Fields(c *codec.Codec) {
 	c.Uint64(&r.Sampling.Seed)
 	c.String((*string)(&r.Sampling.Fields))
 	c.Flags(&r.IgnoreEndOfText, &r.Resumable, &r.Resumed, &r.Contested, &r.Overflow, &r.Names.shared, &r.Retried, &r.Stops)
+	c.Bool(&r.Sought)
 	c.Count(&r.NoteBytes)
 	c.String(&r.Client)
 	c.Float(&r.Weight)

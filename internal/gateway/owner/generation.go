@@ -70,8 +70,11 @@ type Request struct {
 	Contested bool
 	// Overflow means that another cell had no room for it. It may use only room to spare.
 	Overflow bool
-	// Retried means that an earlier try may have started, and nothing says where. See package relay.
-	Retried bool
+	// Retried means that an earlier try may have started, and no cursor says where. Sought means that all cells
+	// have been asked for it. See package relay.
+	Retried, Sought bool
+	// Cell, unless it is "", names the only one that may run the request, or can have run an earlier try.
+	Cell string
 	// Waited is how long it has made no progress, if another gateway of its stream has been lost.
 	Waited time.Duration
 	// Earlier says where state may still be held. It may be zero.

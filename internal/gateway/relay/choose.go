@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -27,12 +28,15 @@ type choice struct {
 }
 
 // Offer finds a request its cell, and later tells the client the outcome. It returns nil if there is
-// nobody to ask, and the caller is to start the request here.
+// nobody to ask, and the caller is to start the request here, or have it refused.
 func (r *Relay) Offer(request *owner.Request, client Client, now clock.Time) *Stream {
-	if len(r.cell.Contacts()) < 2 && !request.Retried || r.cell.CutOff(now) {
+	if len(r.cell.Contacts()) < 2 || r.cell.CutOff(now) || request.Retried && !r.maySearch(request, now) {
 		return nil
 	}
 	s := &Stream{relay: r, client: client, request: *request, progressAt: now, looking: request.Retried}
+	if s.looking {
+		s.search = search{offered: request, asked: map[*back]string{}}
+	}
 	s.request.Seen, s.hasCursor = slices.Clone(request.Seen), request.HasCursor()
 	if !s.askAround(now) {
 		s.close()
@@ -235,7 +239,10 @@ func (s *Stream) tryNext(now clock.Time) {
 	}
 	for len(s.choices) > 0 {
 		s.chosen, s.choices = s.choices[0], s.choices[1:]
-		if s.chosen.back != nil {
+		if s.chosen.back != nil && s.request.Cell != "" {
+			s.redirect()
+			return
+		} else if s.chosen.back != nil {
 			if s.sendTo(s.chosen.back, now) {
 				return
 			}
@@ -244,6 +251,18 @@ func (s *Stream) tryNext(now clock.Time) {
 		}
 	}
 	s.conclude(s.refusal, now)
+}
+
+// redirect leaves it to the client of a request that names its cell to go to the chosen one.
+func (s *Stream) redirect() {
+	r := s.relay
+	s.countRelay()
+	isChosen := func(contact link.Peer) bool { return contact.Instance == s.chosen.back.peer.Instance }
+	refusal := &OtherCellError{}
+	if cell := slices.IndexFunc(r.cell.Contacts(), func(contacts []link.Peer) bool { return slices.ContainsFunc(contacts, isChosen) }); cell >= 0 {
+		refusal.Cell = r.cell.NameOf(cell)
+	}
+	s.finish(refusal, false)
 }
 
 func (s *Stream) sendTo(b *back, now clock.Time) bool {

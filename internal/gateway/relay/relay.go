@@ -27,6 +27,10 @@ const (
 type Cell interface {
 	// Contacts has the gateways of each cell, best first. It has none for a cell whose stages this gateway uses.
 	Contacts() [][]link.Peer
+	// NameOf names a cell, as owner.Request.Cell does.
+	NameOf(cell int) string
+	// Admits returns the refusal that a small request would get here, or nil.
+	Admits(now clock.Time) error
 	// CellOf returns the cell that has a resume's state.
 	CellOf(where owner.Whereabouts) (cell int, known bool)
 	// Colleagues returns the contacts that could take a gateway's streams over. It may be one of them.
@@ -55,7 +59,7 @@ type Cell interface {
 	Overflowed()
 }
 
-// Counts are a relay's counters, of the requests that other cells have accepted.
+// Counts are a relay's counters, of the requests that other cells have accepted, or whose clients were sent there.
 type Counts struct {
 	// ToState went to the cell that has their state or their prefix, and ToRoom to one that had room.
 	ToState, ToRoom uint64
@@ -73,11 +77,12 @@ type Relay struct {
 	coder  coder
 	counts Counts
 
-	backs   []*back
-	streams map[uint64]*Stream // by their present numbers
-	waiting []*Stream          // for bids, or for another try
-	last    uint64             // of the numbers
-	asks    budget.Budget
+	backs    []*back
+	streams  map[uint64]*Stream // by their present numbers
+	waiting  []*Stream          // for bids, or for another try
+	last     uint64             // of the numbers
+	asks     budget.Budget
+	searches budget.Budget
 
 	fronts   []*front
 	draining bool
@@ -87,7 +92,7 @@ type Relay struct {
 
 // New returns a relay, which does nothing until Start.
 func New(cell Cell) *Relay {
-	return &Relay{BidTime: defaultBidTime, cell: cell, streams: map[uint64]*Stream{}, asks: budget.New(askBurst, askEvery)}
+	return &Relay{BidTime: defaultBidTime, cell: cell, streams: map[uint64]*Stream{}, asks: budget.New(askBurst, askEvery), searches: budget.New(searchBurst, searchEvery)}
 }
 
 // Start gives the relay the links of a new instance.

@@ -2,22 +2,51 @@ package relay
 
 import (
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// This file looks for the earlier try of a request whose client got no answer. That may run in any cell, so all
-// are asked, even if there is only this one. The request then goes on as a resume, or else as a new one.
+// This file looks for the earlier try of a request whose client got no answer, and names no cell. That may run in any,
+// so all are asked. The request then goes on as a resume, or else as a new one.
+//
+// It is the only search that covers the fleet, and an overloaded fleet gets most retries. So a gateway makes none for
+// a request that it would refuse, and rations the rest. See journal/retries-name-their-cell.md.
+
+// A gateway makes searchBurst such searches, and then one in each searchEvery. It refuses any more retries.
+const searchBurst, searchEvery = 500, 5 * time.Millisecond
+
+// OtherCellError refuses a request that names a cell, and is not to run there. Nothing of it has run.
+type OtherCellError struct {
+	// Cell names a better one, or is "".
+	Cell string
+}
+
+func (*OtherCellError) Error() string { return "the request is not to run in the cell that it names" }
+
+// search is what is kept when a search starts again, as it does for each gateway that falls silent.
+type search struct {
+	offered *owner.Request // the caller's, which may offer it again
+	// asked has the cell of each gateway that was asked, and answered the cells that need not be asked again.
+	asked    map[*back]string
+	answered []string
+}
+
+func (r *Relay) maySearch(request *owner.Request, now clock.Time) bool {
+	return request.Cell == "" && r.cell.Admits(now) == nil && r.searches.Take(now)
+}
 
 // lookAround is askAround for such a request.
 func (s *Stream) lookAround(now clock.Time) {
 	r, number := s.relay, s.number
-	for _, contacts := range r.cell.Contacts() {
+	for cell, contacts := range r.cell.Contacts() {
+		name := r.cell.NameOf(cell)
 		switch b := r.pick(contacts, nil); {
+		case slices.Contains(s.search.answered, name):
 		case b != nil:
-			s.awaited = append(s.awaited, b)
+			s.awaited, s.search.asked[b] = append(s.awaited, b), name
 		case r.find(contacts, func(b *back) bool { return !b.lost }) != nil: // it will answer, or be lost
 			s.pause(now)
 			return
@@ -53,9 +82,13 @@ func (s *Stream) takeFinding(b *back, found bool, now clock.Time) {
 	} else if found {
 		s.request.Earlier = owner.InSeries(s.relay.cell.Series())
 	}
+	if b != nil {
+		s.search.answered = append(s.search.answered, s.search.asked[b])
+	}
 	if s.awaited = slices.DeleteFunc(s.awaited, func(other *back) bool { return other == b }); len(s.awaited) == 0 {
 		// A caller that offered it again would not know what was found.
-		s.looking, s.request.Patient = false, s.request.Patient && !s.isResume()
+		s.request.Sought, s.search.offered.Sought = true, !s.isResume()
+		s.looking, s.search, s.request.Patient = false, search{}, s.request.Patient && !s.isResume()
 		s.restart(now)
 	}
 }

@@ -42,6 +42,7 @@ type Stream struct {
 	// The search for a gateway. choices has the bids until they are ranked.
 	awaited   []*back
 	looking   bool // for an earlier try, and then nil in awaited is this gateway
+	search    search
 	own       Bid
 	tooLarge  bool // for this cell
 	choices   []choice

@@ -200,6 +200,9 @@ func (s *Gateway) generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	if err := s.Vouch(r.Earlier, len(r.Seen)); err != nil {
 		return nil, err
 	}
+	if err := s.placeRetry(r); err != nil {
+		return nil, err
+	}
 	records, err := s.findRecords(r, now)
 	if err != nil {
 		return nil, err
@@ -229,6 +232,9 @@ func (s *Gateway) generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		request.Overload = c.request.Overload
 	}
 	home, err := s.admit(&request, now)
+	if err == nil && isUnsought(r) {
+		err = errUnsought()
+	}
 	if err == nil {
 		err = s.awaitTurns(r, &request, now)
 	}

@@ -39,6 +39,9 @@ type search struct {
 	// choices are the versions that a new request may go to, from the best. doubts counts its tries against their pulses.
 	choices []func(version string) bool
 	doubts  int
+	// cell is where the request would best go, or "". confined means that no try can have started in another.
+	cell     string
+	confined bool
 
 	tried    []*gateway
 	lacking  []*gateway // they answered that they do not have the model
@@ -61,8 +64,9 @@ func (w *watch) newSearch(request *Request, lost *connection) *search {
 		shares, ranges := w.sharesFor(request.Route)
 		s.choices = append(s.choices, wantedVersions(versions, shares, ranges, request.Conversation), hasShare(shares))
 		s.prefer(s.choices...)
+		s.confined = !s.cursor && request.Header.Get(ticket.FirstHeader) != ""
 	} else {
-		s.lost, s.left = lost.gateway, lost
+		s.lost, s.left, s.cell = lost.gateway, lost, lost.cell
 		s.prefer(func(version string) bool { return lost.version == "" || version == lost.version })
 	}
 	return s
@@ -139,6 +143,13 @@ func (s *search) compare(a, b *gateway) int {
 	if s.resuming() {
 		line = cmp.Compare(a.asking.Load(), b.asking.Load())
 	}
+	switch inCell := s.inCell(a); {
+	case inCell == s.inCell(b):
+	case inCell:
+		return -1
+	default:
+		return 1
+	}
 	return cmp.Or(cmp.Compare(s.rank(a), s.rank(b)), line, cmp.Compare(a.load(), b.load()))
 }
 
@@ -170,12 +181,11 @@ func (s *search) send(ctx context.Context) (*connection, error) {
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
+		if s.redirected(c, err) {
+			continue
+		}
 		if kind := classify(err); kind == unanswered || kind == failed { // only a refusal shows that nothing ran
-			s.strays++
-			retry := *s.request // which other searches may share
-			retry.Header = retry.Header.Clone()
-			retry.Header.Del(ticket.FirstHeader)
-			s.request = &retry
+			s.noteStray(c)
 		}
 		if final := s.note(c.gateway, err); final {
 			return nil, err
@@ -195,7 +205,12 @@ func (s *search) next(ctx context.Context) *connection {
 	g = cmp.Or(s.doubt(g), g)
 	s.tried = append(s.tried, g)
 	g.asking.Add(1)
-	return s.newConnection(ctx, g)
+	c := s.newConnection(ctx, g)
+	c.confinedTo = s.confine(g)
+	if s.left != nil && s.cell != "" {
+		c.cell = s.cell // its state stays where it is
+	}
+	return c
 }
 
 // choose returns the next gateway that is worth asking, or nil.
@@ -242,7 +257,7 @@ func (s *search) doubt(chosen *gateway) *gateway {
 
 // keepHome returns the conversation's own gateway, unless that is much busier than the best one's equals.
 func (s *search) keepHome(best *gateway) *gateway {
-	if s.request.Conversation == 0 {
+	if s.request.Conversation == 0 || s.inCell(best) {
 		return best
 	}
 	equals := slices.DeleteFunc(slices.Clone(s.gateways), func(g *gateway) bool { return !s.mayAsk(g) || s.rank(g) != s.rank(best) })

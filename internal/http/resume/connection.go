@@ -22,10 +22,13 @@ type connection struct {
 	version  string
 	protocol string
 	counts   *Counts
-	ctx      context.Context
-	hangUp   context.CancelCauseFunc
-	reply    *http.Response
-	shared   *mux.Stream // nil if it has a socket of its own
+	// cell is likely to have the request's state. confinedTo is the one that the request names, if any.
+	cell, confinedTo string
+
+	ctx    context.Context
+	hangUp context.CancelCauseFunc
+	reply  *http.Response
+	shared *mux.Stream // nil if it has a socket of its own
 
 	// waits is odd from when we wait for the gateway until it says something. A caller that stops reading so sees no silence.
 	waits    atomic.Uint64
@@ -39,7 +42,7 @@ type connection struct {
 
 // newConnection puts a connection under watch. The caller holds the lock.
 func (w *watch) newConnection(ctx context.Context, g *gateway) *connection {
-	c := &connection{watch: w, gateway: g, version: g.serves.Version, protocol: g.protocol, counts: g.counts}
+	c := &connection{watch: w, gateway: g, version: g.serves.Version, protocol: g.protocol, counts: g.counts, cell: g.cell}
 	c.ctx, c.hangUp = context.WithCancelCause(ctx)
 	g.connections[c] = struct{}{}
 	return c
@@ -56,6 +59,9 @@ func (c *connection) send(r *Request) error {
 	}
 	if r.Header != nil {
 		request.Header = r.Header.Clone() // a client with cookies adds to it
+	}
+	if request.Header.Del(ticket.CellHeader); c.confinedTo != "" { // a caller's would say nothing of our tries
+		request.Header.Set(ticket.CellHeader, c.confinedTo)
 	}
 	c.mark.Store(ticket.Mark(r.Header.Get(ticket.Header)))
 	c.waits.Add(1)

@@ -40,6 +40,9 @@ type beat struct {
 	Live     int  `json:"live"`
 	// Time is what the gateway's wall clock shows, in Unix seconds, or 0.
 	Time int64 `json:"time"`
+	// Cell is empty unless the fleet is divided. Borrows means that the gateway uses other cells' stages too.
+	Cell    string `json:"cell"`
+	Borrows bool   `json:"borrows"`
 	// Waited is how many seconds the gateway has had the oldest request that it has yet to answer.
 	Waited int `json:"waited"`
 	// Waiting, unless it is nil, has those marks of such requests' tickets that leave Part when divided by Parts.
@@ -66,6 +69,7 @@ type gateway struct {
 	protocol       string    // of its links, if it says
 	serves         served    // kept while it is away, so that its model is unavailable and not unknown
 	share          liveShare // likewise
+	cell           string    // likewise
 	told, toldAt   time.Time // the last beat's time, and when it came
 	addedAt        time.Duration
 	counts         *Counts
@@ -123,7 +127,7 @@ func (w *watch) learn(g *gateway, now state, b beat, cause error) {
 		g.serves, g.counts = b.served, &Counts{}
 	}
 	if now == beating {
-		g.share = b.liveShare
+		g.share, g.cell = b.liveShare, b.Cell
 	}
 	if b.Time != 0 {
 		g.told, g.toldAt = time.Unix(b.Time, 0), time.Now()

@@ -35,6 +35,8 @@ type fake struct {
 	firsts   int  // posts that said that they were a first try
 	stays    bool // what the last post asked of a drain
 	sessions []*io.PipeWriter
+	cells    []string // that each post named
+	sendsTo  string   // the cell to which it sends posts that name one, unless ""
 
 	cutsAfter time.Duration // how long each stream lasts, unless 0
 }
@@ -97,6 +99,7 @@ func (f *fake) RoundTrip(r *http.Request) (*http.Response, error) {
 		if status == http.StatusUnprocessableEntity {
 			header.Set("X-Should-Retry", "false")
 		}
+		header.Set(ticket.CellHeader, f.sendsTo)
 		return &http.Response{StatusCode: status, Header: header, Body: io.NopCloser(strings.NewReader(text))}, nil
 	}
 	switch {
@@ -109,6 +112,10 @@ func (f *fake) RoundTrip(r *http.Request) (*http.Response, error) {
 		f.firsts += len(r.Header[ticket.FirstHeader])
 		f.stays = r.Header.Get(StartHeader) == "stay"
 		f.cursors = append(f.cursors, r.Header.Get(CursorHeader))
+		f.cells = append(f.cells, r.Header.Get(ticket.CellHeader))
+		if f.sendsTo != "" && r.Header.Get(ticket.CellHeader) != "" {
+			return answer(http.StatusMisdirectedRequest)
+		}
 		if f.status != 0 {
 			return answer(f.status)
 		}
