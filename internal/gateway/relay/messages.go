@@ -49,7 +49,13 @@ const (
 // find asks whether a cell has an earlier try of a completion.
 type find struct{ tag wire.Tag }
 
-type finding struct{ found bool }
+type finding struct{ found []Sighting }
+
+// Sighting is a holder's word of an earlier try. Length is how many positions it has, which is 0 if it only knows of one.
+type Sighting struct {
+	Stage, Length int
+	Holder        uint32 // as in owner.Whereabouts
+}
 
 // ask describes a request. With no stream's number it is a heartbeat.
 type ask struct {
@@ -131,8 +137,15 @@ func (m *progressed) fields(c *codec.Codec) {
 	c.Count(&m.computed.Count)
 }
 
-func (m *find) fields(c *codec.Codec)    { wire.KeyFields(c, (*wire.Key)(&m.tag)) }
-func (m *finding) fields(c *codec.Codec) { c.Bool(&m.found) }
+func (m *find) fields(c *codec.Codec) { wire.KeyFields(c, (*wire.Key)(&m.tag)) }
+
+func (m *finding) fields(c *codec.Codec) {
+	codec.List(c, &m.found, func(c *codec.Codec, s *Sighting) {
+		c.Count(&s.Stage)
+		c.Count(&s.Length)
+		c.Uint32(&s.Holder)
+	})
+}
 
 func (m *ask) fields(c *codec.Codec) {
 	wire.KeyFields(c, &m.request)

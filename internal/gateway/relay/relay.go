@@ -37,6 +37,8 @@ type Cell interface {
 	Colleagues(gateway link.Peer) (contacts []link.Peer, listed bool)
 	// Trail leads to whatever a contact may have launched.
 	Trail(contact link.Peer) owner.Whereabouts
+	// Stages is the model's.
+	Stages() int
 	// Series is as in package owner.
 	Series() uint32
 	// Lateness is how long a healthy process's answer may now wait, for this gateway or for a core.
@@ -48,8 +50,8 @@ type Cell interface {
 	// Hints picks the prefixes of a prompt that a cell may have heard of, shortest first.
 	Hints(r *owner.Request) []uint64
 	Bid(request wire.Key, hints []uint64, now clock.Time) Bid
-	// Find stops any try of a completion at this cell's stages, and later reports whether there was one. Stop cancels that.
-	Find(tag wire.Tag, report func(found bool, now clock.Time), now clock.Time)
+	// Find stops any try of a completion at this cell's stages, and later reports what they know of one. Stop cancels that.
+	Find(tag wire.Tag, report func(found []Sighting, now clock.Time), now clock.Time)
 	// VisitOrphans has Find ask the stages of the cells that have no gateway left too, for a while.
 	VisitOrphans(now clock.Time)
 	// Host starts a generation for another gateway.

@@ -32,6 +32,7 @@ type search struct {
 	// asked has the cell of each gateway that was asked, and answered the cells that need not be asked again.
 	asked    map[*back]string
 	answered []string
+	found    []Sighting
 }
 
 func (r *Relay) maySearch(request *owner.Request, now clock.Time) bool {
@@ -59,7 +60,7 @@ func (s *Stream) lookAround(now clock.Time) {
 		r.coder.send(b.link, number, &find{s.request.Tag})
 	}
 	s.awaited = append(s.awaited, nil)
-	r.cell.Find(s.request.Tag, func(found bool, now clock.Time) {
+	r.cell.Find(s.request.Tag, func(found []Sighting, now clock.Time) {
 		if s.number == number {
 			s.takeFinding(nil, found, now)
 		}
@@ -76,11 +77,14 @@ func (s *Stream) pollAwaited(now clock.Time) {
 }
 
 // takeFinding takes a back's, or with none this gateway's.
-func (s *Stream) takeFinding(b *back, found bool, now clock.Time) {
-	if found && b != nil {
-		s.request.Earlier = b.trail
-	} else if found {
+func (s *Stream) takeFinding(b *back, found []Sighting, now clock.Time) {
+	if len(found) > 0 {
 		s.request.Earlier = owner.InSeries(s.relay.cell.Series())
+		if b != nil {
+			s.request.Earlier = b.trail
+		}
+		s.search.found = append(s.search.found, found...)
+		s.request.Earlier.Holders = holdersIn(s.search.found, s.relay.cell.Stages())
 	}
 	if b != nil {
 		s.search.answered = append(s.search.answered, s.search.asked[b])
@@ -93,6 +97,23 @@ func (s *Stream) takeFinding(b *back, found bool, now clock.Time) {
 	}
 }
 
+// holdersIn names, as a cursor does, the two holders of each stage that have most. A try's holders may be in several
+// cells, since cells lend each other some, and a resume looks in the cell of each one that it names.
+func holdersIn(found []Sighting, stages int) []uint32 {
+	holders := make([]uint32, 2*stages)
+	slices.SortStableFunc(found, func(a, b Sighting) int { return b.Length - a.Length })
+	for _, s := range found {
+		switch {
+		case s.Length == 0 || s.Stage >= stages || holders[s.Stage] == s.Holder:
+		case holders[s.Stage] == 0:
+			holders[s.Stage] = s.Holder
+		case holders[stages+s.Stage] == 0:
+			holders[stages+s.Stage] = s.Holder
+		}
+	}
+	return holders
+}
+
 func (r *Relay) findFor(front *link.Session, number uint64, m *find, now clock.Time) {
-	r.cell.Find(m.tag, func(found bool, _ clock.Time) { r.coder.send(front, number, &finding{found}) }, now)
+	r.cell.Find(m.tag, func(found []Sighting, _ clock.Time) { r.coder.send(front, number, &finding{found}) }, now)
 }

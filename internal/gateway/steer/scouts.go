@@ -1,6 +1,8 @@
 package steer
 
 import (
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/relay"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -8,14 +10,14 @@ import (
 // This file finds out whether the cell's holders know of an earlier try of a request. The question also stops
 // that try, and makes them refuse it if it comes later.
 
-// scout is a search that wants only a yes or no. Scouts end in order, as their questions are answered.
+// scout is a search that only reports what it finds. Scouts end in order, as their questions are answered.
 type scout struct {
 	search *search
-	found  bool
-	report func(found bool, now clock.Time)
+	found  []relay.Sighting
+	report func(found []relay.Sighting, now clock.Time)
 }
 
-func (s cell) Find(tag wire.Tag, report func(found bool, now clock.Time), now clock.Time) {
+func (s cell) Find(tag wire.Tag, report func(found []relay.Sighting, now clock.Time), now clock.Time) {
 	if len(s.scouts) == maxRemembered {
 		s.endScout() // its request is refused, if it has not been already
 	}
@@ -25,6 +27,16 @@ func (s cell) Find(tag wire.Tag, report func(found bool, now clock.Time), now cl
 	for stage := range s.config.Spec.Stages {
 		s.ask(pending, stage)
 	}
+}
+
+func (s cell) Stages() int { return s.config.Spec.Stages }
+
+func (c *scout) note(p *owner.Peer, m *wire.Answer) {
+	seen := relay.Sighting{Stage: p.Stage, Length: m.Length, Holder: uint32(p.Address.Instance)}
+	if m.Pending { // its results are on its disk
+		seen.Length = max(seen.Length, 1)
+	}
+	c.found = append(c.found, seen)
 }
 
 func (s *Gateway) tendScouts(now clock.Time) {

@@ -164,7 +164,7 @@ func (s *Gateway) takeAnswer(p *owner.Peer, m *wire.Answer, now clock.Time) {
 	}
 	switch g := pending.generation; {
 	case pending.scout != nil: // only a holder that knows of the completion says anything
-		pending.scout.found = true
+		pending.scout.note(p, m)
 	case m.Superseded:
 		s.Cancel(g, owner.ErrSuperseded, now)
 	case m.Rank > g.Rank(): // another resume may be about to bind where this one has looked
