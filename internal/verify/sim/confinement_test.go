@@ -61,7 +61,7 @@ func TestARequestThatNamesItsCellIsSentToItsPrefixAndNotRelayed(t *testing.T) {
 func TestAGatewayThatCannotKeepATryInTheCellThatItNamesRefusesIt(t *testing.T) {
 	for name, spoil := range map[string]func(s *script, c *client){
 		"another cell's gateway": func(s *script, c *client) { c.via = s.gatewaysOf(2)[0] },
-		"one that borrows": func(s *script, c *client) {
+		"one that borrows": func(s *script, _ *client) {
 			for _, p := range s.stagesOf(1) {
 				if p.info.Stage == 0 {
 					s.kill(p)
