@@ -13,6 +13,6 @@ type OtherCellError = relay.OtherCellError
 // Cell returns the name of the gateway's cell, or "" if the fleet is not divided. While the gateway borrows other
 // cells' stages, it refuses requests that name a cell. Like [Gateway.Pulse], it waits in no line.
 func (g *Gateway) Cell() (name string, borrows bool) {
-	g.process.Node.Glance(func(clock.Time) { name, borrows = g.owner.CellName(), g.owner.Borrows() })
+	g.process.Node.Inspect(func(clock.Time) { name, borrows = g.owner.CellName(), g.owner.Borrows() })
 	return name, borrows
 }
