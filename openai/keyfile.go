@@ -66,6 +66,10 @@ func (s *Server) takeKeys(file keyText) {
 		s.logger.Warn("took lines of the API key file for headings; begin such a line with #, or add name=NAME if it is a key",
 			"file", file.path, "lines", list.headings)
 	}
+	if len(list.doubtful) > 0 {
+		s.logger.Warn("took lines of the API key file for keys, though they may be headings; add name=NAME to a key, and begin a heading with #",
+			"file", file.path, "lines", list.doubtful)
+	}
 	if len(list.faults) > 0 {
 		s.logger.Error("ignoring bad lines of the API key file", "lines", len(list.faults), "error", list.faults[0])
 	}

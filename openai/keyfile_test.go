@@ -174,6 +174,19 @@ func TestKeysFollowTheirFile(t *testing.T) {
 	})
 }
 
+func TestAKeyThatMayBeAHeadingIsNamedInTheLog(t *testing.T) {
+	var log strings.Builder
+	s := &Server{access: newAccess(nil, func(_, _ string) bool { return false }), logger: slog.New(slog.NewTextHandler(&log, nil))}
+	s.takeKeys(keyText{text: `B2BCUSTOMERSPRODUCTIONKEYS
+a41be6307c9d52f8
+3f2b8c1e-7a4d-4e9b-b6c5-0d1e2f3a4b5c
+Account-4821907765530412
+4f2b8c1e-7a4d-4e9b-b6c5-0d1e2f3a4b5c name=search`})
+	if !strings.Contains(log.String(), `lines="[1 3 4]"`) {
+		t.Errorf("it logs %s", &log)
+	}
+}
+
 func TestKnownAHeadingInTheFormOfAKeyIsOne(t *testing.T) {
 	for _, heading := range []string{"B2BCUSTOMERSPRODUCTIONKEYS", "3f2b8c1e-7a4d-4e9b-b6c5-0d1e2f3a4b5c", "Account-4821907765530412"} {
 		var verdict error

@@ -14,7 +14,10 @@ var (
 	keyForm = regexp.MustCompile(`[[:xdigit:]]{16,}$|^[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}$`)
 	// randText is as from Go's function of that name.
 	randText = regexp.MustCompile(`^[A-Z2-7]{26}$`)
-	anyToken = regexp.MustCompile(tokenSyntax)
+	// mayBeHeading has the forms of keys that a tenant's id, an account's number or a title in capitals has too.
+	// Key files of earlier releases have such keys, so they still count.
+	mayBeHeading = regexp.MustCompile(`-[[:xdigit:]]{12}$|\D\d{16,}$|^[A-Z2-7]{26}$`)
+	anyToken     = regexp.MustCompile(tokenSyntax)
 )
 
 // hasKeyForm reports whether a word is a key even with no setting after it.

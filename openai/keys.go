@@ -71,6 +71,7 @@ func readKeyFile(path string) keyText {
 type keyList struct {
 	keys     []Key
 	headings []int // the numbers of their lines
+	doubtful []int // likewise, of keys that may be headings
 	faults   []error
 	// misspelt are the secrets that begin a line whose settings have a fault.
 	misspelt []string
@@ -93,6 +94,9 @@ func (f keyText) parse() (list keyList) {
 		}
 		if err == nil {
 			list.keys, bySecret[key.Secret] = append(list.keys, key), key
+			if len(words) == 1 && mayBeHeading.MatchString(key.Secret) {
+				list.doubtful = append(list.doubtful, i+1)
+			}
 			continue
 		}
 		list.faults = append(list.faults, fmt.Errorf("API keys: line %d of %s %w", i+1, f.path, err))
