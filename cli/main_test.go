@@ -147,7 +147,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"up --standby sometimes", exitUsage, "--standby"},
 		{"up --lease 1ms", exitUsage, "--lease is 1ms"},
 		{"up --permit 20ms", exitUsage, "--permit is 20ms"},
-		{"up --tls", exitFailure, "--tls needs --key"},
+		{"gateway --directory 127.0.0.1:1 --tls", exitFailure, "--tls needs --key"},
 		{"up --key missing", exitFailure, "keygen"},
 		{"up --api-keys file", exitFailure, "line 1"},
 		{"up --port 0 --dir file", exitFailure, "not a directory"},

@@ -53,6 +53,14 @@ type nodeFlags struct {
 	modelFlags     `group:"model"`
 }
 
+// AfterApply lets a node join a cluster of `up` with no --key.
+func (f *nodeFlags) AfterApply() error {
+	if f.Key == "" && len(f.Directory) > 0 {
+		f.Key = cluster.KeyAt(f.Directory[0])
+	}
+	return nil
+}
+
 func (f *nodeFlags) check() error {
 	if len(f.Directory) == 0 {
 		return errors.New("--directory is missing: give the directory's members, such as 127.0.0.1:2379")

@@ -54,6 +54,13 @@ func (f *targetFlags) AfterApply(parsed *kong.Context) error {
 	case !typed("directory") && !f.isLocal() && f.cluster().RunsApartFrom(f.Directory):
 		return fmt.Errorf("BATON_DIRECTORY names one cluster, and another runs in %s: give --dir or --directory", f.Dir)
 	}
+	switch {
+	case f.Key != "":
+	case f.isLocal():
+		f.Key = cluster.KeyIn(f.Dir)
+	default:
+		f.Key = cluster.KeyAt(f.Directory[0])
+	}
 	return nil
 }
 

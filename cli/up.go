@@ -84,6 +84,12 @@ func (c *upCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if err != nil {
 		return err
 	}
+	ownKey := c.Key == ""
+	if ownKey {
+		if c.Key, err = cluster.EnsureKey(c.Dir); err != nil {
+			return err
+		}
+	}
 	config, err := c.config()
 	if err != nil {
 		return err
@@ -97,6 +103,9 @@ func (c *upCommand) Run(ctx context.Context, stdout io.Writer) error {
 		return unlessStopped(ctx, err)
 	}
 	defer running.Close()
+	if ownKey {
+		defer running.ShowKey(c.Key)()
+	}
 	if report, err := running.Status(ctx); err == nil {
 		localGatewayCache(c.Dir).save(report)
 	}

@@ -1,18 +1,22 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/verify/freeze"
 )
@@ -136,4 +140,30 @@ func TestUpNamesAPortInUse(t *testing.T) {
 	defer taken.Close()
 	_, port, _ := net.SplitHostPort(taken.Addr().String())
 	fails(t, "port "+port, "up", "--dir", t.TempDir(), "--port", port)
+}
+
+func TestOnlyItsOwnUserCanJoinUp(t *testing.T) {
+	begin(t)
+	dir := t.TempDir()
+	_, cluster := up(t, dir)
+	member := cluster.status().Directories[0].Address
+	keyFile, err := os.Stat(filepath.Join(dir, "key"))
+	if must(t, err); keyFile.Mode().Perm() != 0o600 {
+		t.Errorf("the key's mode is %v", keyFile.Mode())
+	}
+	stranger, err := etcd.Open(etcd.Config{Endpoints: []string{member}, Observer: true, Logger: slog.New(slog.DiscardHandler)})
+	must(t, err)
+	defer stranger.Close()
+	if _, err := status.Read(t.Context(), stranger); err == nil {
+		t.Error("the directory answers a process that lacks the key")
+	}
+	if runtime.GOOS == "linux" {
+		background(t, slices.Concat([]string{"stage", "--stage=0", "--directory", member}, modelFlags)...)
+		eventually(t, func() error {
+			if text := succeeds(t, "status", "--directory", member); !strings.Contains(text, "fake/r1/s0") {
+				return errors.New(text)
+			}
+			return nil
+		})
+	}
 }

@@ -20,7 +20,8 @@ import (
 //	control/program/      the program that the nodes run
 //	logs/NAME.log         the output of every process that has had the name
 //	history/              where requests ran, written by all the gateways
-//	operator-token        opens the live page, if the cluster has no key
+//	key                   the cluster's key, unless it is given one
+//	operator-token        opens the live page, in that case
 //	directory/ports.json  the members' ports, which their data depends on
 //	directory/N/          a member's data
 type home string
