@@ -36,7 +36,7 @@ func TestARequestWhoseAcceptanceIsLostIsBilledOnce(t *testing.T) {
 }
 
 // billsAfterRefusal has a gateway complete a request whose reply is lost, and the next refuse it. Its client then retries.
-func billsAfterRefusal(t *testing.T, headers ...string) error {
+func billsAfterRefusal(t *testing.T, atAnotherProxy bool, headers ...string) error {
 	t.Helper()
 	const body = `{"model":"fake","prompt":"Hi","max_tokens":5}`
 	d := newDirect(t, 0)
@@ -57,6 +57,9 @@ func billsAfterRefusal(t *testing.T, headers ...string) error {
 	}
 	proxy := proxyTo(t, serve(t, losesThenRefuses), serve(t, losesThenRefuses))
 	got := post(t, proxy, body, headers...)
+	if atAnotherProxy {
+		proxy = proxyTo(t, serve(t, losesThenRefuses), serve(t, losesThenRefuses))
+	}
 	if got.status == http.StatusTooManyRequests {
 		got = post(t, proxy, body, headers...)
 	}
@@ -71,12 +74,16 @@ func billsAfterRefusal(t *testing.T, headers ...string) error {
 	return nil
 }
 
-func TestKnownARefusalAfterALostReplyIsBilled(t *testing.T) {
-	known.Fails(t, "refusal-after-lost-reply-is-billed", billsAfterRefusal(t))
+func TestARetryAfterALostReplyAndARefusalIsBilledOnce(t *testing.T) {
+	must(t, billsAfterRefusal(t, false))
+}
+
+func TestKnownARetryAtAnotherProxyIsBilledAgain(t *testing.T) {
+	known.Fails(t, "refusal-after-lost-reply-is-billed", billsAfterRefusal(t, true))
 }
 
 func TestARetryWithItsTicketAfterARefusalIsBilledOnce(t *testing.T) {
-	must(t, billsAfterRefusal(t, "Baton-Ticket", fmt.Sprint(time.Now().Unix(), "-mine")))
+	must(t, billsAfterRefusal(t, true, "Baton-Ticket", fmt.Sprint(time.Now().Unix(), "-mine")))
 }
 
 func TestAClientsOwnTicketIsKeptWhileItCounts(t *testing.T) {

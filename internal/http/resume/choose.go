@@ -50,6 +50,7 @@ type search struct {
 	rejected bool       // by some gateway, whatever the others said
 	mute     int        // gateways that said that their tokenizer is lost
 	strays   int        // tries that may have been accepted, or may yet be
+	sent     bool       // one of those got as far as a connection
 	answer   error      // the one that says most so far
 }
 
@@ -186,6 +187,7 @@ func (s *search) send(ctx context.Context) (*connection, error) {
 		}
 		if kind := classify(err); kind == unanswered || kind == failed { // only a refusal shows that nothing ran
 			s.noteStray(c)
+			s.sent = s.sent || wasSent(err)
 		}
 		if final := s.note(c.gateway, err); final {
 			return nil, err

@@ -47,7 +47,8 @@ type Pool struct {
 	targets []target
 
 	// latest has, by [tried], the stream that was opened last.
-	latest sync.Map
+	latest    sync.Map
+	unsettled unsettled
 
 	mu      sync.Mutex
 	watch   *watch // nil while idle

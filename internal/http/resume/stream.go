@@ -80,6 +80,8 @@ type Stream struct {
 
 	resumes int
 	strays  int // earlier tries of its own, each of which could still take its place once
+	// mayBeBilled means that one of them may have reached a gateway.
+	mayBeBilled bool
 	// started means that it has no stray, and has had a token from its present gateway. A retry reads it.
 	started atomic.Bool
 	// Since the last token:
@@ -95,13 +97,14 @@ type Stream struct {
 func (p *Pool) Open(ctx context.Context, generation Generation) (*Stream, error) {
 	s := &Stream{pool: p, watch: p.acquire(), ctx: ctx, generation: generation}
 	s.watch.awaitFirstPulses(ctx)
-	s.ticket, s.ownTicket = s.watch.ticketFor(generation.Header.Get(ticket.Header))
+	s.chooseTicket()
 	s.cursor = []byte(generation.Header.Get(CursorHeader))
 	if !s.ownTicket {
 		s.endEarlierTry()
 	}
 	if err := s.connect(nil); err != nil {
 		err = s.orSuperseded(err)
+		s.keepTicket()
 		s.release()
 		return nil, err
 	}
@@ -251,7 +254,7 @@ func (s *Stream) connect(lost *connection) error {
 	request.Header.Set(StartHeader, "keep")
 	request.Header.Set(promptHeader, "keep")
 	request.Header.Set(ticket.Header, s.ticket)
-	if s.ownTicket && lost == nil {
+	if s.ownTicket && lost == nil && !s.mayBeBilled {
 		request.Header.Set(ticket.FirstHeader, "1")
 	}
 	if !s.watch.hasChoice(request.Model) { // a hand-off would lose the stream, unless its reader came back at once
@@ -263,6 +266,7 @@ func (s *Stream) connect(lost *connection) error {
 	pass := s.watch.newSearch(&request, lost)
 	conn, err := pass.send(s.ctx)
 	s.strays += pass.strays
+	s.mayBeBilled = s.mayBeBilled || pass.sent
 	if err != nil {
 		// A gateway of an earlier release may take the text.
 		s.prompt.whole = s.prompt.whole && !pass.rejected
