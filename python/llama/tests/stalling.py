@@ -5,7 +5,6 @@ reply's 70th token and says so, so that a test's kill cannot come too early or t
 import os
 import runpy
 import sys
-import threading
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -21,7 +20,8 @@ def stall_or_run(stage: Stage, batch: Sequence[Step[Cache]]) -> None:
     due = any(step.position - step.prompt_length == 70 for step in batch)
     if due and not (stage.first or stage.last) and (FOLDER / "stall").exists():
         (FOLDER / "stall").rename(FOLDER / f"stalled.{os.getpid()}")
-        threading.Event().wait()
+        while True:  # if it slept, its stage would give it up before the kill
+            pass
     run(stage, batch)
 
 
