@@ -39,7 +39,7 @@ func (d *Detector) notePause(h *Holder, now clock.Time) {
 // noteQueue takes a report. A cable that has held a packet up for some time can hold all of them up for as long.
 func (d *Detector) noteQueue(h *Holder, now clock.Time) {
 	if s, p := h.Link.Session(), &h.domain.pauses; s != nil && d.machines {
-		if wait := s.NetworkWait(d.config.Permit/4); wait > d.config.Permit/4 {
+		if wait := s.NetworkWait(d.config.Permit / 4); wait > d.config.Permit/4 {
 			*p = pauses{max(p.lately(now), wait), now}
 		}
 	}

@@ -6,10 +6,13 @@ import (
 	"time"
 )
 
-// SecondTry and ThirdTry are when a dial that has had no answer is made again, beside the first. TCP waits a whole
-// second before it repeats a connection's first packet, and a failover opens so many that it often loses one.
+// A dial that has had no answer is made again at these times, beside the first. TCP waits a whole second before it
+// repeats a connection's first packet, and a failover opens so many that it often loses one.
 // The peer's kernel answers however busy its process is, so an overloaded peer gets no extra work.
-const SecondTry, ThirdTry = 50 * time.Millisecond, 150 * time.Millisecond
+const (
+	SecondTry = 50 * time.Millisecond
+	ThirdTry  = 150 * time.Millisecond
+)
 
 // connect dials an IP address and port, and returns the outcome of whichever try ends first.
 func connect(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {

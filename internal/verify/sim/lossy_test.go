@@ -63,10 +63,10 @@ func TestAWitnessIsAskedAgainAboutAStageThatItReached(t *testing.T) {
 func TestAMachineThatHasLatelyPausedGetsTimeForALongerPause(t *testing.T) {
 	t.Parallel()
 	s := twoMachines(t)
-	for _, length := range []time.Duration{115, 115, 115, 115, 250} {
+	for _, length := range []int{115, 115, 115, 115, 250} {
 		for _, p := range s.processes {
 			if p.holder != nil && p.info.Host == "0" {
-				s.freezeFor(p, betweenTurns, length*time.Millisecond)
+				s.freezeFor(p, betweenTurns, time.Duration(length)*time.Millisecond)
 			}
 		}
 		s.runFor(400 * time.Millisecond)
