@@ -36,7 +36,7 @@ type Config struct {
 	HTTPClient *http.Client
 	// Silence is how long a stream may say nothing before it goes elsewhere. A live gateway speaks
 	// every second. A request gets twice this to be accepted. A seventh of it, and at least 350 ms,
-	// is enough when the gateway's pulse has stopped too. The default is 2.5 s.
+	// is enough when the gateway's pulse has stopped too, and under half of that if its streams had been busy. The default is 2.5 s.
 	Silence time.Duration
 	// Patience is how long a stream that was lost looks for a gateway, and how long a request
 	// waits while every gateway is silent. The default is 30 s.

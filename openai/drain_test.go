@@ -119,7 +119,7 @@ func TestPulseIsSilentWhileTheGatewayIsStuck(t *testing.T) {
 	readings <- baton.Pulse{Live: 7}
 	_ = conn.SetReadDeadline(time.Now().Add(10 * pulseInterval))
 	want := `{"ready":false,"serving":false,"draining":false,"live":7,"model":"fake","version":"` + f.gateway.ModelVersion() + `"}`
-	if body, _ := io.ReadAll(f.answer(conn).Body); withoutTime(string(body)) != want+"\n" {
+	if body, _ := io.ReadAll(f.answer(conn).Body); withoutTime(string(body)) != want+"\n   " { // it says for a moment that its process runs
 		t.Errorf("one reading gave %q", body)
 	}
 }

@@ -76,6 +76,7 @@ type gateway struct {
 	othersAnswered time.Duration // how long some gateway that may have its model has been answering, with no break
 	others         int           // generations that it ran for other clients at the last beat
 	quiet          time.Duration // since the last beat
+	flow           flow
 	dialledAt      time.Duration // when the pulse was last asked for
 	hangUpPulse    context.CancelCauseFunc
 	shunnedUntil   time.Duration

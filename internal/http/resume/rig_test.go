@@ -38,7 +38,8 @@ type fake struct {
 	cells    []string // that each post named
 	sendsTo  string   // the cell to which it sends posts that name one, unless ""
 
-	cutsAfter time.Duration // how long each stream lasts, unless 0
+	heldUntil map[bool]time.Time // see hold
+	cutsAfter time.Duration      // how long each stream lasts, unless 0
 }
 
 const streamTokens = 20
@@ -64,6 +65,17 @@ func (f *fake) postCount() (posts int) {
 func (f *fake) refuse(status int, code string) { f.with(func() { f.status, f.code = status, code }) }
 func (f *fake) freeze()                        { f.with(func() { f.awake = make(chan struct{}) }) }
 func (f *fake) thaw()                          { f.with(func() { close(f.awake) }) }
+
+// hold delays the pulse, or else all tokens.
+func (f *fake) hold(pulse bool, d time.Duration) {
+	f.with(func() { f.heldUntil = map[bool]time.Time{pulse: time.Now().Add(d)} })
+}
+
+func (f *fake) awaitHeld(ctx context.Context, pulse bool) {
+	var until time.Time
+	f.with(func() { until = f.heldUntil[pulse] })
+	sleep(ctx, time.Until(until), nil)
+}
 
 func (f *fake) kill() {
 	f.with(func() {
@@ -137,6 +149,7 @@ func (f *fake) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func (f *fake) sendBeats(ctx context.Context, w io.Writer) {
 	for ok := true; ok; ok = f.wait(ctx, tick) {
+		f.awaitHeld(ctx, true)
 		var b beat
 		f.with(func() { b = f.beat })
 		_ = json.NewEncoder(w).Encode(b)
@@ -153,6 +166,7 @@ func (f *fake) sendTokens(r *http.Request, w io.WriteCloser, gap time.Duration) 
 			if !f.wait(r.Context(), min(left, time.Second)) {
 				return
 			}
+			f.awaitHeld(r.Context(), false)
 			fmt.Fprint(w, ": keep-alive\n")
 		}
 		fmt.Fprintf(w, "id: c%d\ndata: {\"choices\":[{\"index\":0,\"token_ids\":[%[1]d]}]}\n\n", token)

@@ -10,7 +10,7 @@ import (
 const (
 	// tick is how often the watch looks, and how often a gateway beats.
 	tick = 50 * time.Millisecond
-	// leastFreeze is the shortest silence that is taken for a freeze. It outlasts one lost packet.
+	// leastFreeze is the shortest silence of a pulse alone that is taken for a freeze. It outlasts one lost packet.
 	leastFreeze = 7 * tick
 )
 
@@ -85,8 +85,12 @@ func (w *watch) look() {
 		if w.everHeard && !hasAlternative {
 			g.othersAnswered = 0
 		}
+		spoke := false
 		for c := range g.connections {
-			c.countSilence()
+			spoke = c.countSilence() || spoke
+		}
+		g.flow.note(spoke)
+		for c := range g.connections {
 			if cause := w.verdict(c); cause != nil && c.ctx.Err() == nil {
 				g.carrier.retire()
 				c.hangUp(cause)
@@ -131,6 +135,8 @@ func (w *watch) verdict(c *connection) error {
 	}
 	frozen := w.everHeard && c.gateway.state != pulseless && c.gateway.quiet > w.freeze
 	switch {
+	case c.gateway.othersAnswered >= leastFreeze && c.quiet >= w.hushTime() && w.isHushed(c.gateway):
+		return errSilent
 	case !frozen && c.waitsInLine():
 	case c.gateway.othersAnswered >= leastFreeze && (c.quiet >= limit || frozen && c.quiet >= w.freeze):
 		return errSilent

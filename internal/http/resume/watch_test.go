@@ -20,6 +20,61 @@ func TestAFrozenGatewayLosesItsStreamsQuickly(t *testing.T) {
 	})
 }
 
+// busyGateway returns a stream among others that together speak at every tick, and a gateway to go on at.
+func busyGateway(t *testing.T) (a *fake, s *Stream) {
+	t.Helper()
+	a, b := newFake(), newFake()
+	p := newPool(t, direct(a, b))
+	b.with(func() { b.beat.Live = 100 })
+	time.Sleep(2 * tick)
+	for range 4 {
+		other := open(t, p)
+		read := make(chan struct{})
+		t.Cleanup(func() { <-read })
+		go func() {
+			defer close(read)
+			_, _ = drain(other)
+		}()
+		time.Sleep(a.gap / 5)
+	}
+	return a, open(t, p)
+}
+
+func TestABusyGatewayThatFallsSilentLosesItsStreamsSooner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, s := busyGateway(t)
+		time.AfterFunc(595*ms, a.freeze) // just before its token
+		wantBetween(t, wantWhole(t, s, 1)-2*a.gap, 150*ms, 220*ms)
+	})
+}
+
+// A lost packet holds up the pulse or the streams' connection, and a failover the streams.
+func TestABusyGatewayKeepsItsStreamsWhileItSaysAnything(t *testing.T) {
+	for _, pulse := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			a, s := busyGateway(t)
+			time.AfterFunc(595*ms, func() { a.hold(pulse, 300*ms) })
+			wantWhole(t, s, 0)
+		})
+	}
+}
+
+func TestABusyGatewayKeepsItsStreamsThroughALongTurnOfItsLock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, s := busyGateway(t)
+		time.AfterFunc(595*ms, func() {
+			a.freeze()
+			for range 3 {
+				time.Sleep(tick)
+				_, _ = a.sessions[0].Write([]byte{' '}) // its pulse
+			}
+			time.Sleep(2 * tick)
+			a.thaw()
+		})
+		wantWhole(t, s, 0)
+	})
+}
+
 func TestAHiccupOrASlowStreamIsNoFreeze(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, b := newFake(), newFake()
