@@ -107,11 +107,12 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 		return nil, baton.ErrDraining
 	}
 	defer s.arrivals.add(r)()
+	hasPlace := s.noteRegular(r, slot.account)
 	issued := s.gateway.Issued(r.Header.Get(cursorHeader), slot.account.client)
 	slot.resume = issued
 	if issued {
 		defer s.gateway.ExpectResume()()
-	} else if err := s.mayRead(slot.account); err != nil {
+	} else if err := s.mayRead(slot.account, hasPlace); err != nil {
 		s.skipBody(w, r)
 		connectionOf(r.Context()).turns.refused.Add(1)
 		return nil, err
@@ -158,11 +159,11 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 }
 
 // mayRead returns the refusal of a new request that needs no look at its body, or nil.
-func (s *Server) mayRead(account *account) error {
+func (s *Server) mayRead(account *account, hasPlace bool) error {
 	switch {
 	case s.writers.throttle.ration.crowded.Load():
 		return errNoNetwork
-	case !s.mayParse(account):
+	case !hasPlace && !s.mayParse(account):
 		return errNoCPU
 	}
 	return nil
@@ -219,11 +220,8 @@ func (s *Server) skipBody(w http.ResponseWriter, r *http.Request) {
 // turnAway accounts for a request that was not accepted.
 func (s *Server) turnAway(r *http.Request, account *account, err error) error {
 	answer, level := explain(err), slog.LevelDebug
-	if answer.isRefusal() {
-		account.refused.Add(1)
-	}
-	if _, own := errors.AsType[*apiError](err); own && answer.status == http.StatusTooManyRequests && account.tier > baton.Batch {
-		s.gateway.NoteRefusal()
+	if _, own := errors.AsType[*apiError](err); answer.isRefusal() {
+		s.countRefusal(account, own && answer.status == http.StatusTooManyRequests)
 	}
 	if errors.Is(err, model.ErrEngineLost) {
 		level = slog.LevelError
@@ -232,6 +230,14 @@ func (s *Server) turnAway(r *http.Request, account *account, err error) error {
 		s.logger.Log(r.Context(), level, "a request was not accepted", "request_id", requestID(r), "key", account.name, "status", answer.status, "error", err)
 	}
 	return answer
+}
+
+// countRefusal takes whether it was for load, and the gateway has not seen the request.
+func (s *Server) countRefusal(account *account, unseen bool) {
+	account.refused.Add(1)
+	if unseen && account.tier > baton.Batch {
+		s.gateway.NoteRefusal()
+	}
 }
 
 // reportNames tells the client, and once the operator, that the names of messages had no effect.

@@ -28,6 +28,10 @@ type connection struct {
 	behind, idle, failed atomic.Bool
 	lingering            sync.Once
 
+	// awaited means that the last request is over, and no byte of the next has been read.
+	awaited atomic.Bool
+	regular regular
+
 	turns   *turns
 	hasTurn atomic.Bool // the present request has had its turn
 
@@ -68,6 +72,12 @@ func newConnection(conn *connlimit.Conn, all *connections, turns *turns) *connec
 
 func (c *connection) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	for n > 0 && err == nil && len(p) == readBuffer && c.awaited.Load() && c.refuseAtOnce(p[:n]) {
+		n, err = c.Conn.Read(p)
+	}
+	if n > 0 {
+		c.awaited.Store(false)
+	}
 	if n > 0 && !c.hasTurn.Load() {
 		c.hasTurn.Store(true)
 		c.turns.await(p[:n])

@@ -25,7 +25,7 @@ func (s *Server) count(w http.ResponseWriter, r *http.Request, account *account)
 	if err := requireMethod(w, r, http.MethodPost); err != nil {
 		return err
 	}
-	if err := s.mayRead(account); err != nil {
+	if err := s.mayRead(account, false); err != nil {
 		s.skipBody(w, r)
 		return err
 	}

@@ -23,10 +23,13 @@ var errNoCPU = overloaded("the gateway is too busy to read more requests of this
 // intake bounds how many new requests are parsed in each period between two readings of the wait for the CPU.
 //
 // The gateway can judge a request only once it is parsed and tokenized, and in a flood that alone takes
-// the CPU from the running streams. So while input waits too long, the number is halved, and the rest
-// are refused unparsed. It then grows again, until it is no longer reached. Keys share it as they do
+// the CPU from the running streams. So while input waits too long, the number falls with that wait, and the rest
+// are refused unparsed. It grows only while there is CPU to spare, until it is no longer reached. Keys share it as they do
 // connections, so one that floods is refused first.
-type intake struct{ period atomic.Pointer[pool] }
+type intake struct {
+	period atomic.Pointer[pool]
+	usual  int64 // parsed in a period, lately
+}
 
 func newIntake() *intake {
 	i := &intake{}
@@ -36,15 +39,33 @@ func newIntake() *intake {
 
 func (i *intake) take(a *account) bool { return i.period.Load().take(a, 1) }
 
+func (i *intake) isLimited() bool {
+	_, capacity := i.period.Load().Usage()
+	return capacity < noLimit
+}
+
+// weigh returns the wait for the CPU that a wait for a turn counts as. A burst may stand in line for maxLineWait.
+// But once some requests are refused, a long line would only delay the others.
+func (i *intake) weigh(lineWait time.Duration) time.Duration {
+	if i.isLimited() {
+		return lineWait / 2
+	}
+	return lineWait / (maxLineWait / maxCPUWait)
+}
+
 // observe ends a period.
-func (i *intake) observe(cpuWait time.Duration) {
+func (i *intake) observe(wait time.Duration) {
 	used, capacity := i.period.Load().Usage()
+	i.usual += (used - i.usual) / 4
 	switch {
-	case cpuWait > maxCPUWait:
-		capacity = max(used/2, leastIntake)
+	case wait > maxCPUWait:
+		capacity = min(capacity, max(used, i.usual))
+		capacity = max(2*capacity*int64(maxCPUWait)/int64(maxCPUWait+wait), capacity/2, leastIntake)
 	case used < capacity/2:
 		capacity = noLimit
-	default:
+	case wait < maxCPUWait/8:
+		capacity += capacity / 4
+	case wait < maxCPUWait/2:
 		capacity += capacity / 16
 	}
 	i.period.Store(newPool(capacity))

@@ -150,7 +150,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	defer stop()
 	turns, err := startTurns(serving)
 	if err == nil {
-		err = watchCPUWait(serving, func(wait time.Duration) { s.endPeriod(max(wait, turns.endPeriod())) })
+		err = watchCPUWait(serving, func(wait time.Duration) { s.endPeriod(wait, turns.endPeriod()) })
 	}
 	if err != nil {
 		_ = listener.Close()
@@ -167,7 +167,11 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 // endPeriod takes stock of the CPU and the network.
-func (s *Server) endPeriod(cpuWait time.Duration) {
+func (s *Server) endPeriod(cpuWait, lineWait time.Duration) {
+	s.intake.observe(max(cpuWait, s.intake.weigh(lineWait)))
+	if lineWait > maxLineWait {
+		cpuWait = max(cpuWait, lineWait)
+	}
 	ration := &s.writers.throttle.ration
 	if ration.applies() {
 		ration.queue.Store(int64(s.gateway.LinkWait()))
@@ -175,7 +179,6 @@ func (s *Server) endPeriod(cpuWait time.Duration) {
 	networkWait := s.writers.throttle.endPeriod()
 	s.writers.otherWait.Store(int64(max(cpuWait, networkWait)))
 	s.pause.endPeriod(networkWait > 0 || ration.applies(), func() time.Duration { return s.gateway.LinkWait() - cpuWait })
-	s.intake.observe(cpuWait)
 }
 
 // followStages lowers the limit on connections as stages join, and raises it as they leave.
@@ -211,6 +214,7 @@ func (s *Server) Stats() Stats {
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	conn := connectionOf(r.Context())
+	conn.awaited.Store(false) // it may have come with the one before
 	s.connections.replies.remove(conn)
 	defer conn.endRequest()
 	if id := requestID(r); id != "" {

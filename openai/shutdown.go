@@ -97,6 +97,7 @@ func noteIdleness(server *http.Server) {
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		guard(conn, state)
 		conn.(*connection).idle.Store(state == http.StateIdle)
+		conn.(*connection).awaited.Store(state == http.StateIdle)
 	}
 }
 

@@ -73,10 +73,5 @@ func (t *turns) await(beginning []byte) {
 	}
 }
 
-// endPeriod returns how long new requests now wait, if that is too long, and otherwise 0.
-func (t *turns) endPeriod() time.Duration {
-	if waited := time.Duration(t.waited.Swap(0)); waited > maxLineWait {
-		return waited
-	}
-	return 0
-}
+// endPeriod returns how long new requests now wait.
+func (t *turns) endPeriod() time.Duration { return time.Duration(t.waited.Swap(0)) }

@@ -103,6 +103,12 @@ func (c *Conn) Unpin() {
 	}
 }
 
+// Answered is for a request that was read and answered without the server's knowledge.
+func (c *Conn) Answered() {
+	c.head.expect()
+	c.Unpin()
+}
+
 // Asked reports whether the connection has had a request.
 func (c *Conn) Asked() bool {
 	c.limiter.mu.Lock()
