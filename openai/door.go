@@ -104,6 +104,6 @@ func (c *connection) refuseAtOnce(read []byte) bool {
 	}
 	_, _ = c.Write(append(reply, refusalTail...)) // a failure shows in the next read
 	c.Answered()
-	_ = c.Conn.SetReadDeadline(time.Now().Add(idleTimeout))
+	_ = c.SetReadDeadline(time.Now().Add(idleTimeout))
 	return true
 }
