@@ -15,6 +15,7 @@ import (
 
 const (
 	pulseInterval = 50 * time.Millisecond
+	maxSpaces     = 3
 	// processHeader tells a proxy which of its addresses lead to the same gateway.
 	processHeader = "Baton-Process"
 	// protocolHeader tells it which gateways can take over each other's state.
@@ -25,6 +26,7 @@ const (
 // Every line rests on a fresh reading under the gateway's lock, so a wedged gateway falls silent.
 type pulses struct {
 	read     func() baton.Pulse
+	cell     func() (name string, borrows bool)
 	model    string // the members that say what the gateway serves
 	process  string
 	arrivals *arrivals
@@ -37,7 +39,7 @@ type pulses struct {
 }
 
 func newPulses(gateway *baton.Gateway, read func() baton.Pulse, arrivals *arrivals) *pulses {
-	p := &pulses{read: read, process: rand.Text(), arrivals: arrivals, stopping: make(chan struct{})}
+	p := &pulses{read: read, cell: gateway.Cell, process: rand.Text(), arrivals: arrivals, stopping: make(chan struct{})}
 	p.model = fmt.Sprintf(`"model":%s,"version":"%s"`, quote(gateway.Spec().Name), gateway.ModelVersion())
 	p.stop = sync.OnceFunc(func() { close(p.stopping) })
 	return p
@@ -63,7 +65,7 @@ func (p *pulses) serve(w http.ResponseWriter, r *http.Request, answered func()) 
 	ticker := time.NewTicker(pulseInterval)
 	defer ticker.Stop()
 	for first := true; r.Method != http.MethodHead; first = false {
-		if _, err := w.Write(p.latest()); err != nil || http.NewResponseController(w).Flush() != nil {
+		if _, err := w.Write(p.awaitLine(w, ticker.C, first)); err != nil || http.NewResponseController(w).Flush() != nil {
 			break
 		}
 		if first {
@@ -80,6 +82,23 @@ func (p *pulses) serve(w http.ResponseWriter, r *http.Request, answered func()) 
 	return nil
 }
 
+// awaitLine sends a space at each of the first few ticks that a reading waits. One long turn of the lock stops
+// tokens too, and a proxy would soon take that for the loss of the machine. A stuck gateway still sends no line.
+func (p *pulses) awaitLine(w http.ResponseWriter, ticks <-chan time.Time, first bool) []byte {
+	line := make(chan []byte, 1)
+	go func() { line <- p.latest() }()
+	for spaces := 0; spaces < maxSpaces && !first; spaces++ {
+		select {
+		case l := <-line:
+			return l
+		case <-ticks:
+			_, _ = w.Write([]byte{' '}) // a failure shows with the line
+			_ = http.NewResponseController(w).Flush()
+		}
+	}
+	return <-line
+}
+
 // latest returns the line to send. Listeners share readings, so that the gateway's lock is taken
 // no more often for many than for two.
 func (p *pulses) latest() []byte {
@@ -93,6 +112,9 @@ func (p *pulses) latest() []byte {
 			marks, part, parts := p.arrivals.marks()
 			list, _ := json.Marshal(marks) // numbers cannot fail
 			p.line = fmt.Appendf(p.line, `,"waited":%d,"waiting":%s,"part":%d,"parts":%d`, waited, list, part, parts)
+		}
+		if cell, borrows := p.cell(); cell != "" {
+			p.line = fmt.Appendf(p.line, `,"cell":%q,"borrows":%t`, cell, borrows)
 		}
 		if pulse.Share.Serial > 0 {
 			p.line = fmt.Appendf(p.line, `,"share_serial":%d`, pulse.Share.Serial)
