@@ -70,8 +70,8 @@ func (c *Court) Tick(now clock.Time) {
 	if c.tenure != nil && now >= c.askAt {
 		c.askIfLate(now)
 	}
-	if c.tenure != nil && now >= c.rollCall.dueAt {
-		c.callRoll(now)
+	if c.tenure != nil {
+		c.callRollIfDue(now)
 	}
 	if now >= c.guests.callBackAt {
 		c.callBack(now)
@@ -88,7 +88,7 @@ func (c *Court) Tick(now clock.Time) {
 func (c *Court) Deadline() clock.Time {
 	deadline := min(c.docket.dueAt, c.juror.dueAt, c.guests.callBackAt)
 	if c.tenure != nil {
-		deadline = min(deadline, c.askAt, c.rollCall.dueAt)
+		deadline = min(deadline, c.askAt, c.rollCall.deadline())
 	}
 	return deadline
 }

@@ -123,7 +123,7 @@ func (c *Court) enter(change directory.Change, now clock.Time) {
 	default:
 		d.entries[change.Name] = &entry{Record: change.Record, shown: true}
 		d.passed = append(d.passed, change)
-		c.noteListed(change.Record)
+		c.noteListed(change.Record, now)
 		c.juror.repeatExitsFor(change.Name, now)
 	}
 }
@@ -160,7 +160,7 @@ func (d *docket) retire(change directory.Change, now clock.Time) {
 	}
 }
 
-func (c *Court) noteListed(record directory.Record) {
+func (c *Court) noteListed(record directory.Record, now clock.Time) {
 	for _, e := range c.docket.absent {
 		if e.Instance == record.Instance && e.unlisted() && c.docket.has(e) && e.gaveUp != link.PeerOf(record).Identity { // it has another name now
 			c.docket.show(e, false)
@@ -168,7 +168,7 @@ func (c *Court) noteListed(record directory.Record) {
 	}
 	if id := record.Juror.ID; id != 0 {
 		if c.docket.jurors[id] = record; c.contacts[id] == nil {
-			c.rollCall.hasten()
+			c.rollCall.noteNewcomer(now)
 		}
 	}
 }

@@ -206,6 +206,9 @@ func (c *Court) Welcome(guest directory.Record, now clock.Time) {
 
 // Renamed implements link.Court. A holder that is now a guest will release its old name, and must keep its work then.
 func (c *Court) Renamed(was, is link.Peer) {
+	if was.Name != "" && isMadeUp(was.Identity) && !isMadeUp(is.Identity) { // if it is a gateway, it may now sit
+		c.rollCall.hasten()
+	}
 	e := c.docket.entries[was.Name]
 	if e != nil && e.Epoch == was.Epoch && isMadeUp(is.Identity) {
 		guest := &entry{Record: e.Record, gaveUp: was.Identity}

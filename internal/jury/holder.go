@@ -176,7 +176,7 @@ func (c *Court) wasLastLink(ended *link.Session) bool {
 
 // Met implements link.Court. It repeats the asks that found no connection, or were lost with one.
 func (c *Court) Met(s *link.Session, now clock.Time) {
-	c.rollCall.hasten()
+	c.rollCall.noteNewcomer(now)
 	if c.rollCall.awaits(c.contacts[s.Juror().ID]) {
 		c.send(s, ask{at: now})
 	}

@@ -13,8 +13,10 @@ import (
 // This file chooses a holder's jury: rule 1. A bad choice can cost a lease or delay a name, and is never unsafe.
 
 const (
-	// rollCallEvery finds the jurors that have fallen silent. A new gateway, or the end of a juror's link, brings a call after rollCallGap.
+	// rollCallEvery finds the jurors that have fallen silent. The end of a juror's link brings a call after rollCallGap.
 	rollCallEvery, rollCallGap = 10 * time.Second, 50 * time.Millisecond
+	// crowdGap is the longest time between two gateways that come as part of one crowd.
+	crowdGap = time.Second
 	// A holder looks for answers once in each rollCallRetry. Jurors lose their seats after rollCallTries looks with none
 	// from anybody, so that they keep them if all are late.
 	rollCallTries, rollCallRetry = 8, 250 * time.Millisecond
@@ -28,11 +30,43 @@ type rollCall struct {
 	tries          int        // 0 between calls
 	quiet          int        // the tries since the last answer
 	again          bool       // there has been news during this one
+	crowd          crowd
+}
+
+// crowd is gateways that come one soon after another, as in a cold start or when a zone returns.
+type crowd struct {
+	firstAt, lastAt clock.Time
+	overAt          clock.Time // when to call the roll if no more come, or 0
 }
 
 func (r *rollCall) hasten() {
 	if r.again = true; r.tries == 0 {
 		r.dueAt = min(r.dueAt, r.beganAt+rollCallGap)
+	}
+}
+
+// noteNewcomer calls the roll at once for the first gateway of a crowd, since the holder may have no jury, and for
+// all the others once they have stopped coming. The longer they have been coming, the longer a pause that takes.
+func (r *rollCall) noteNewcomer(now clock.Time) {
+	if c := &r.crowd; c.lastAt != 0 && now-c.lastAt <= crowdGap {
+		c.lastAt, c.overAt = now, now+min(max(2*(now-c.firstAt), rollCallGap), crowdGap)
+		return
+	}
+	r.crowd = crowd{firstAt: now, lastAt: now}
+	r.hasten()
+}
+
+// deadline is the latest time for the next callRollIfDue.
+func (r *rollCall) deadline() clock.Time { return min(r.dueAt, cmp.Or(r.crowd.overAt, clock.Never)) }
+
+func (c *Court) callRollIfDue(now clock.Time) {
+	r := &c.rollCall
+	if r.crowd.overAt != 0 && now >= r.crowd.overAt {
+		r.crowd.overAt = 0
+		r.hasten()
+	}
+	if now >= r.dueAt {
+		c.callRoll(now)
 	}
 }
 
@@ -119,11 +153,17 @@ func (c *Court) seat(absent func(*contact) bool) {
 	c.tenure.want(ids)
 }
 
+// maySit gives no new seat to a guest that no directory lists. It would see no mark, and so keep a dead holder's name
+// reserved. A holder that is such a guest itself claims its name when the directory returns, and may know no other kind.
+func (c *Court) maySit(juror *contact) bool {
+	return juror.seated || !isMadeUp(juror.peer.Identity) || c.Guest() != nil
+}
+
 // candidates returns the contacts, with the holder itself first, and then those that have a seat.
 // The order of the rest differs between holders, which spreads the load, and between calls.
 func (c *Court) candidates(callAt clock.Time) []*contact {
 	all := slices.SortedFunc(maps.Values(c.contacts), func(a, b *contact) int { return cmp.Compare(a.ID, b.ID) })
-	all = slices.DeleteFunc(all, func(juror *contact) bool { return juror.left })
+	all = slices.DeleteFunc(all, func(juror *contact) bool { return juror.left || !c.maySit(juror) })
 	rand.New(rand.NewPCG(c.links.Instance(), uint64(callAt))).Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	rank := func(juror *contact) int {
 		switch {

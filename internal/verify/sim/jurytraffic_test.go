@@ -112,3 +112,45 @@ func TestABriefLapseRefusesNoRequest(t *testing.T) {
 	err := gateway.owner.Admits(gateway.clock())
 	s.expect(err == nil, "measured: a request gets %v", err)
 }
+
+func TestACrowdOfGatewaysChangesAJuryOnce(t *testing.T) {
+	for _, gap := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond} {
+		s := withJuries(t, 1, 0, replicas(20))
+		stages, changes := s.stagesWhere(func(*process) bool { return true }), 0
+		seated := map[*process]uint64{}
+		count := func() bool {
+			for _, p := range stages {
+				if p.lease.jury.Key != seated[p] {
+					seated[p] = p.lease.jury.Key
+					changes++
+				}
+			}
+			return false
+		}
+		for i := range 7 {
+			s.startGateway(i)
+			s.runUntil(gap, count)
+			s.expect(len(seated) == len(stages), "%d stages have a jury", len(seated))
+		}
+		s.runUntil(1100*time.Millisecond, count)
+		each := float64(changes) / float64(len(stages))
+		measured(t, "with gateways %v apart, a stage changed its jury %.1f times", gap, each)
+		s.expect(each < 2.5, "want the first juror, and then the rest")
+		s.expect(!slices.ContainsFunc(stages, func(p *process) bool { return len(p.lease.jury.Jurors) < 5 }), "a jury is not full")
+	}
+}
+
+func TestAGuestIsSeatedOnlyOnceItHasAName(t *testing.T) {
+	t.Parallel()
+	s := withJuries(t, 1, 3)
+	stage, old := s.processes[0], s.liveGateways()[0]
+	old.die(false)
+	guest := s.startGateway(old.info.Replica)
+	restore := loseDirectory(s.world, guest)
+	s.runFor(15 * time.Second)
+	sits := func() bool { return slices.Contains(stage.lease.jury.Jurors, uint64(guest.pid)) }
+	s.expect(guest.guest != nil && guest.lists(stage), "the gateway is no guest")
+	s.expect(!sits(), "measured: the guest has a seat")
+	restore()
+	s.expect(s.runUntil(2*time.Second, sits), "it has no seat, now that it has a name")
+}
