@@ -16,7 +16,7 @@ const (
 	// rollCallEvery finds the jurors that have fallen silent. The end of a juror's link brings a call after rollCallGap.
 	rollCallEvery, rollCallGap = 10 * time.Second, 50 * time.Millisecond
 	// crowdGap is the longest time between two gateways that come as part of one crowd.
-	crowdGap = time.Second
+	crowdGap = 500 * time.Millisecond
 	// A holder looks for answers once in each rollCallRetry. Jurors lose their seats after rollCallTries looks with none
 	// from anybody, so that they keep them if all are late.
 	rollCallTries, rollCallRetry = 8, 250 * time.Millisecond

@@ -42,6 +42,8 @@ type Deal struct {
 	Serial uint64 `json:"serial"`
 	// Cells is 0 for a fleet that is not divided.
 	Cells int `json:"cells"`
+	// ID is the same in two deals of which one follows from the other with nobody moved. It is 0 only for one cell.
+	ID uint32 `json:"id,omitempty"`
 	// Limited means that the stages would fill more cells, but there were too few gateways.
 	Limited bool `json:"limited,omitempty"`
 	// Fleet is a digest of the members among which the cells were evened out, or 0 if the fleet was still changing.
@@ -60,7 +62,7 @@ func Decode(stored []byte) (deal Deal, err error) {
 	if err := json.Unmarshal(stored, &deal); err != nil {
 		return Deal{}, fmt.Errorf("read a deal of cells: %w", err)
 	}
-	valid := deal.Cells >= 0 && deal.Cells <= maxCells
+	valid := (deal.ID != 0) == (deal.Cells > 1) && deal.Cells >= 0 && deal.Cells <= maxCells
 	for _, cell := range deal.Seats {
 		valid = valid && cell >= byReplica && cell < deal.Cells
 	}
@@ -83,14 +85,6 @@ func (d Deal) Equal(other Deal) bool {
 }
 
 func (d Deal) count() int { return max(d.Cells, 1) }
-
-// id is the same for two deals that put everybody in the same cells, and 0 only for one cell.
-func (d Deal) id() uint32 {
-	if d.count() == 1 {
-		return 0
-	}
-	return crc32.ChecksumIEEE(Deal{Cells: d.Cells, Seats: d.Seats}.Encode()) | 1
-}
 
 // position is all that a deal knows of a name.
 type position struct {

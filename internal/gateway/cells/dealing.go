@@ -95,7 +95,9 @@ func (l *Layout) Draft(self *Process, now clock.Time) *Draft {
 		return nil
 	}
 	if count > 1 {
-		d.next.Cells = count
+		if d.next.Cells = count; count == l.Count() {
+			d.next.ID = l.deal.ID
+		}
 		for _, m := range l.members {
 			d.members = append(d.members, *m)
 		}

@@ -2,16 +2,17 @@ package cells
 
 import (
 	"cmp"
+	"hash/crc32"
 	"maps"
 	"slices"
 )
 
 // Draft has all that the next deal is made from. It shares nothing that changes with a [Layout], so the work needs no lock.
 type Draft struct {
-	next    Deal // with the seats that carry over
+	next    Deal // with the seats and the ID that may carry over
 	members []member
 	machine int // as in Size
-	// onlyNewcomers keeps all who have a seat where they are.
+	// onlyNewcomers only seats the gateways that have no seat.
 	onlyNewcomers bool
 }
 
@@ -24,8 +25,10 @@ type group struct {
 }
 
 // cell is the group's in the last deal.
-func (g *group) cell() int    { return g.members[0].cell }
-func (g *group) seated() bool { return g.members[0].seated }
+func (g *group) cell() int { return g.members[0].cell }
+
+// isNewcomer reports whether the group is a gateway with no seat, which has yet to use its cell.
+func (g *group) isNewcomer() bool { return g.members[0].role == gatewayRole && !g.members[0].seated }
 
 // Deal evens the cells out, and moves few groups. Largest first, each stays in its cell if that has room for it in its
 // zone, or else takes its favourite among those that have. Those that are left over go to the emptiest.
@@ -36,16 +39,19 @@ func (d *Draft) Deal() Deal {
 	}
 	next.Seats = map[uint32]int{}
 	maps.Copy(next.Seats, d.next.Seats)
+	moved := false
 	// put reports whether the group has got a cell.
 	put := func(g *group, cell int) bool {
 		if cell >= 0 {
 			g.whole.addTo(cell)
 			next.Seats[g.hash] = cell
+			moved = moved || !g.isNewcomer() && slices.ContainsFunc(g.members, func(m member) bool { return m.cell != cell })
 		}
 		return cell >= 0
 	}
 	left := slices.DeleteFunc(d.groups(next.Seats), func(g *group) bool {
-		return g.seated() && g.cell() < next.Cells && (d.onlyNewcomers || g.inZone.fits(g.cell())) && put(g, g.cell())
+		stays := d.onlyNewcomers || g.members[0].seated && g.cell() < next.Cells && g.inZone.fits(g.cell())
+		return stays && !g.isNewcomer() && put(g, g.cell())
 	})
 	left = slices.DeleteFunc(left, func(g *group) bool { return put(g, favourite(g.hash, next.Cells, g.inZone.fits)) })
 	all := make([]int, next.Cells)
@@ -67,6 +73,9 @@ func (d *Draft) Deal() Deal {
 		}
 		left = slices.Delete(left, i, i+1)
 	}
+	if moved || next.ID == 0 {
+		next.ID = crc32.ChecksumIEEE(next.Encode()) | 1
+	}
 	return next
 }
 
@@ -79,7 +88,7 @@ func (d *Draft) groups(seats map[uint32]int) []*group {
 		}
 	}
 	for machine, stages := range onMachine {
-		if _, seated := seats[machine]; stages > d.machine && (!seated || !d.onlyNewcomers) {
+		if stages > d.machine && !d.onlyNewcomers {
 			seats[machine] = byReplica
 		}
 	}

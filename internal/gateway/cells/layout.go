@@ -72,7 +72,6 @@ type Layout struct {
 	onHost     map[string]int        // listed stages
 
 	deal    Deal
-	id      uint32
 	cells   []cell
 	changed bool // the deal or a cell's gateways, since the last Update
 	dealing
@@ -91,7 +90,7 @@ func NewLayout(size Size, stages int) *Layout {
 
 // SetDeal sorts all processes anew.
 func (l *Layout) SetDeal(deal Deal, now clock.Time) {
-	l.deal, l.id, l.changed, l.cells = deal, deal.id(), true, make([]cell, deal.count())
+	l.deal, l.changed, l.cells = deal, true, make([]cell, deal.count())
 	l.stirredAt, l.dealBy = now, now+maxUnsettled
 	for i := range l.cells {
 		l.cells[i].stages = map[*Process]struct{}{}
@@ -218,7 +217,7 @@ func (l *Layout) Update(now clock.Time) (changed bool) {
 func (l *Layout) Count() int { return len(l.cells) }
 
 // Deal is as in roster.Info. It is 0 for one cell.
-func (l *Layout) Deal() uint32 { return l.id }
+func (l *Layout) Deal() uint32 { return l.deal.ID }
 
 // Dealt returns the deal that is in use.
 func (l *Layout) Dealt() Deal { return l.deal }

@@ -202,7 +202,7 @@ func TestNewMachinesMoveFewOthers(t *testing.T) {
 	w := watch(newFleet(500, 125, 84, packed))
 	var moves []int
 	for machine := 125; machine < 145; machine++ {
-		before, count := w.cells(), w.Count()
+		before, count, id := w.cells(), w.Count(), w.Deal()
 		for i := range 4 * stages {
 			info := roster.Info{Role: roster.Stage, Replica: 4*machine + i/stages, Stage: i % stages, Host: fmt.Sprint("m", machine), Zone: fmt.Sprint("z", machine%3)}
 			w.put(roster.StageName("m", info.Replica, info.Stage), info)
@@ -211,7 +211,9 @@ func TestNewMachinesMoveFewOthers(t *testing.T) {
 			t.Errorf("machine %d has moved others before the fleet was still", machine)
 		}
 		w.wait(cells.SettleTime)
-		moves = append(moves, w.movedSince(before))
+		if moves = append(moves, w.movedSince(before)); w.movedSince(before) > 0 && w.Deal() == id {
+			t.Errorf("machine %d has moved others, and the deal has the same id", machine)
+		}
 	}
 	slices.Sort(moves)
 	if t.Log("processes that moved:", moves); moves[len(moves)/2] > 32 || slices.Max(moves) > 320 {
@@ -247,6 +249,9 @@ func TestAGatewayThatStartsAfterALossHasTheSameCellsAndMovesNobody(t *testing.T)
 	if young.now += time.Hour; young.dealAs(name) {
 		t.Error("it has evened the cells out, though another gateway is older")
 	}
+	if young.Deal() != old.Deal() {
+		t.Error("the deal has another id, though nobody has moved")
+	}
 	old.take(young.Dealt())
 	if moved := young.movedSince(before) + old.movedSince(before); moved > 0 || young.Count() != 12 {
 		t.Errorf("%d processes moved, and there are %d cells", moved, young.Count())
@@ -280,7 +285,7 @@ func TestASmallFleetStoresNoDeal(t *testing.T) {
 }
 
 func TestADamagedDealIsRefused(t *testing.T) {
-	for _, stored := range []string{"{", `{"cells":-1}`, `{"cells":1000000000}`, `{"cells":2,"seats":{"1":2}}`, `{"cells":2,"seats":{"1":-2}}`} {
+	for _, stored := range []string{"{", `{"cells":-1}`, `{"cells":2}`, `{"id":1,"cells":1000000000}`, `{"id":1,"cells":2,"seats":{"1":2}}`, `{"id":1,"cells":2,"seats":{"1":-2}}`} {
 		if _, err := cells.Decode([]byte(stored)); err == nil {
 			t.Errorf("%s was accepted", stored)
 		}

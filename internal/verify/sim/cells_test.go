@@ -172,7 +172,7 @@ func TestFrontDoesNotResumeAStreamThatItsClientHas(t *testing.T) {
 // shuffleCells stores a deal that moves half of the fleet. A deal that gateways make moves too few for a test.
 func (s *script) shuffleCells() {
 	last := s.directory.deal
-	next := cells.Deal{Serial: last.Serial + 1, Cells: last.Cells, Seats: maps.Clone(last.Seats)}
+	next := cells.Deal{Serial: last.Serial + 1, ID: last.ID + 2, Cells: last.Cells, Seats: maps.Clone(last.Seats)}
 	for _, group := range slices.Sorted(maps.Keys(next.Seats)) {
 		if next.Seats[group] >= 0 && s.chance(0.5) {
 			next.Seats[group] = s.random.IntN(next.Cells)

@@ -20,7 +20,7 @@ func eightCells(t *testing.T) *script {
 func (s *script) expectOneDeal() {
 	s.t.Helper()
 	for _, p := range s.liveGateways() {
-		s.expect(p.owner.Dealt().Equal(s.directory.deal) && p.owner.Stats().Cells == 8, "%v has %+v", p, p.owner.Dealt())
+		s.expect(p.owner.Dealt().Equal(s.directory.deal) && p.owner.Stats().Cells == 8, "measured: %v has %+v", p, p.owner.Dealt())
 	}
 }
 
@@ -47,7 +47,7 @@ func TestAGatewayThatWaitsForItsNameListsNothing(t *testing.T) {
 	s.expect(len(waiting.owner.Peers()) == 0, "measured: it lists %d stages", len(waiting.owner.Peers()))
 	s.liveGateways()[0].die(false)
 	s.await("its name", waiting.hasItsName)
-	s.expect(s.mostListed(time.Second) == 6 && len(waiting.owner.Peers()) == 6, "it lists %d stages", len(waiting.owner.Peers()))
+	s.expect(s.mostListed(time.Second) == 6 && len(waiting.owner.Peers()) == 6, "measured: it lists %d stages", len(waiting.owner.Peers()))
 }
 
 func TestAFewGatewaysComeToUseAllStages(t *testing.T) {
@@ -78,7 +78,7 @@ func TestTheDealOutlastsTheDirectory(t *testing.T) {
 			fault(s)
 			s.runFor(2 * cells.SettleTime)
 			s.expectOneDeal()
-			s.expect(!slices.ContainsFunc(s.liveGateways(), func(p *process) bool { return p.owner.Deal() != before }), "the cells have changed")
+			s.expect(!slices.ContainsFunc(s.liveGateways(), func(p *process) bool { return p.owner.Deal() != before }), "measured: the cells have changed")
 		})
 	}
 }
@@ -92,5 +92,5 @@ func TestAGatewayWithNoDirectoryDividesAFleetAlone(t *testing.T) {
 	s.directory.outage()
 	s.directory.hidesDealsFrom = nil
 	s.runFor(time.Second)
-	s.expect(len(gateway.owner.Peers()) == 6, "it lists %d stages", len(gateway.owner.Peers()))
+	s.expect(len(gateway.owner.Peers()) == 6, "measured: it lists %d stages", len(gateway.owner.Peers()))
 }

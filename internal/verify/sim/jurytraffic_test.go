@@ -114,7 +114,7 @@ func TestABriefLapseRefusesNoRequest(t *testing.T) {
 }
 
 func TestACrowdOfGatewaysChangesAJuryOnce(t *testing.T) {
-	for _, gap := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond} {
+	for _, gap := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond} {
 		s := withJuries(t, 1, 0, replicas(20))
 		stages, changes := s.stagesWhere(func(*process) bool { return true }), 0
 		seated := map[*process]uint64{}
@@ -132,7 +132,7 @@ func TestACrowdOfGatewaysChangesAJuryOnce(t *testing.T) {
 			s.runUntil(gap, count)
 			s.expect(len(seated) == len(stages), "%d stages have a jury", len(seated))
 		}
-		s.runUntil(1100*time.Millisecond, count)
+		s.runUntil(600*time.Millisecond, count)
 		each := float64(changes) / float64(len(stages))
 		measured(t, "with gateways %v apart, a stage changed its jury %.1f times", gap, each)
 		s.expect(each < 2.5, "want the first juror, and then the rest")

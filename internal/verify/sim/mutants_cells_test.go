@@ -7,6 +7,24 @@ var cellsMutants = []policyMutant{
 	{"foreign holders in use are kept", "TestStreamsKeepTheirHoldersWhenCellsAreDealtAgain", []patch{
 		{"gateway/steer/scope.go", " || l.peer.Bound()", ""},
 	}},
+	{"the first gateways expect more", "TestNoGatewayOfAColdStartListsMoreThanItsCell", []patch{
+		{"gateway/steer/scope.go", " && !c.Gathering(now)", ""},
+	}},
+	{"a gateway waits for the deal", "TestNoGatewayOfAColdStartListsMoreThanItsCell", []patch{
+		{"gateway/steer/scope.go", "!c.awaitsDeal && c.uses(p)", "c.uses(p)"},
+	}},
+	{"no cell, no borrowing", "TestAGatewayThatWaitsForItsNameListsNothing", []patch{
+		{"gateway/steer/scope.go", "c.self != nil && !c.awaitsDeal {", "true {"},
+	}},
+	{"a lost deal is put back", "TestTheDealOutlastsTheDirectory", []patch{
+		{"gateway/steer/deal.go", "stored.Serial < own.Serial", "false"},
+	}},
+	{"a crowd is seated at once", "TestACrowdOfGatewaysChangesAJuryOnce", []patch{
+		{"jury/selection.go", "now-c.lastAt <= crowdGap", "false"},
+	}},
+	{"no seat for a guest", "TestAGuestIsSeatedOnlyOnceItHasAName", []patch{
+		{"jury/selection.go", " || !c.maySit(juror)", ""},
+	}},
 	{"borrowing", "TestCellBorrowsAStageUntilItHasItsOwnAgain", []patch{
 		{"gateway/steer/scope.go", "min(c.borrowed[stage]+1, c.Count()-1)", "0"},
 	}},
