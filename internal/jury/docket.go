@@ -3,6 +3,7 @@ package jury
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"fernhollow.example/baton/directory"
@@ -26,6 +27,8 @@ const (
 // docket is a juror's view of the directory.
 type docket struct {
 	entries    map[string]*entry
+	byAddress  map[string][]*entry         // the same, by name
+	instances  map[uint64]int              // how many entries each has
 	absent     []*entry                    // those that are marked or unlisted
 	arrivals   map[string]directory.Change // see arrivals.go
 	passed     []directory.Change          // what the gateway has yet to be told
@@ -54,6 +57,7 @@ type entry struct {
 func newDocket() docket {
 	return docket{
 		entries: map[string]*entry{}, jurors: map[uint64]directory.Record{}, lostJurors: map[uint64]clock.Time{},
+		byAddress: map[string][]*entry{}, instances: map[uint64]int{},
 		arrivals: map[string]directory.Change{}, replaced: map[link.Identity]bool{}, dials: budget.New(dialBurst, dialEvery), dueAt: clock.Never,
 	}
 }
@@ -62,6 +66,28 @@ func newDocket() docket {
 func (e *entry) unlisted() bool { return e.absentAt != 0 && e.mark == nil }
 
 func (d *docket) has(e *entry) bool { return d.entries[e.Name] == e }
+
+// put enters a holder in place of its name's last.
+func (d *docket) put(e *entry) {
+	d.drop(e.Name)
+	at, _ := slices.BinarySearchFunc(d.byAddress[e.Address], e, func(a, b *entry) int { return strings.Compare(a.Name, b.Name) })
+	d.entries[e.Name], d.byAddress[e.Address] = e, slices.Insert(d.byAddress[e.Address], at, e)
+	d.instances[e.Instance]++
+}
+
+func (d *docket) drop(name string) {
+	e := d.entries[name]
+	if e == nil {
+		return
+	}
+	delete(d.entries, name)
+	if d.byAddress[e.Address] = slices.DeleteFunc(d.byAddress[e.Address], func(other *entry) bool { return other == e }); len(d.byAddress[e.Address]) == 0 {
+		delete(d.byAddress, e.Address)
+	}
+	if d.instances[e.Instance]--; d.instances[e.Instance] == 0 {
+		delete(d.instances, e.Instance)
+	}
+}
 
 // Shown returns the records that Config.Apply has been given and not told to drop, in no order.
 func (c *Court) Shown() (records []directory.Record) {
@@ -118,10 +144,10 @@ func (c *Court) enter(change directory.Change, now clock.Time) {
 		e.shown = old != nil && old.shown
 		d.addAbsent(e, now)
 	case change.Gone:
-		delete(d.entries, change.Name)
+		d.drop(change.Name)
 		d.passed = append(d.passed, change)
 	default:
-		d.entries[change.Name] = &entry{Record: change.Record, shown: true}
+		d.put(&entry{Record: change.Record, shown: true})
 		d.passed = append(d.passed, change)
 		c.noteListed(change.Record, now)
 		c.juror.repeatExitsFor(change.Name, now)
@@ -129,7 +155,8 @@ func (c *Court) enter(change directory.Change, now clock.Time) {
 }
 
 func (d *docket) addAbsent(e *entry, now clock.Time) {
-	e.absentAt, d.entries[e.Name], d.absent, d.dueAt = now, e, append(d.absent, e), min(d.dueAt, now+lookEvery)
+	d.put(e)
+	e.absentAt, d.absent, d.dueAt = now, append(d.absent, e), min(d.dueAt, now+lookEvery)
 }
 
 func (d *docket) show(e *entry, shown bool) {
@@ -138,7 +165,7 @@ func (d *docket) show(e *entry, shown bool) {
 	}
 	if !shown && e.unlisted() {
 		e.endProbe()
-		delete(d.entries, e.Name)
+		d.drop(e.Name)
 	}
 }
 

@@ -200,7 +200,8 @@ func (c *Court) Invitations(vacancies, urgent func(clock.Time) []link.Peer, now 
 // Welcome gives the gateway a guest, in place of whoever had its address, for as long as it proves its lease.
 func (c *Court) Welcome(guest directory.Record, now clock.Time) {
 	if !c.docket.knows(link.PeerOf(guest)) { // or else the answer came late, or its link will tell
-		c.welcome(&entry{Record: guest}, now)
+		c.docket.welcome(&entry{Record: guest}, now)
+		c.passOn(now)
 	}
 }
 
@@ -218,24 +219,25 @@ func (c *Court) Renamed(was, is link.Peer) {
 }
 
 func (c *Court) welcomeRenamed(now clock.Time) {
+	if len(c.guests.renamed) == 0 {
+		return
+	}
 	for _, guest := range c.guests.renamed {
 		if c.docket.entries[guest.Name] == nil {
-			c.welcome(guest, now)
+			c.docket.welcome(guest, now)
 		}
 	}
-	c.guests.renamed = nil
+	if c.guests.renamed = nil; len(c.docket.passed) > 0 {
+		c.passOn(now)
+	}
 }
 
-func (c *Court) welcome(guest *entry, now clock.Time) {
-	d := &c.docket
-	for _, name := range slices.Sorted(maps.Keys(d.entries)) {
-		if e := d.entries[name]; e.Address == guest.Address {
-			d.show(e, false)
-		}
+func (d *docket) welcome(guest *entry, now clock.Time) {
+	for _, e := range slices.Clone(d.byAddress[guest.Address]) {
+		d.show(e, false)
 	}
 	d.addAbsent(guest, now)
 	d.show(guest, true)
-	c.passOn(now)
 }
 
 // Recall gives a gateway that has yet to hear from the directory the records that an earlier one saved.
@@ -274,13 +276,5 @@ func (c *Court) Listed() (records []directory.Record) {
 
 // knows also holds for a holder whose new name the watch has yet to report. It has work, and needs a jury at once.
 func (d *docket) knows(holder link.Peer) bool {
-	if d.entries[holder.Name] != nil {
-		return true
-	}
-	for _, e := range d.entries {
-		if e.Instance == holder.Instance {
-			return true
-		}
-	}
-	return false
+	return d.entries[holder.Name] != nil || d.instances[holder.Instance] > 0
 }

@@ -144,7 +144,7 @@ var juryMutants = []policyMutant{
 		{"gateway/steer/stake.go", " && !s.health.CutOff()", ""},
 	}},
 	{"a guest takes its predecessor's place", "TestProcessesRestartWithNoDirectory", []patch{
-		{"jury/guests.go", "e.Address == guest.Address", "false"},
+		{"jury/guests.go", "d.byAddress[guest.Address]", "[]*entry{}"},
 	}},
 	{"remembering where stages were", "TestAStageThatLeftBeforeTheOutageIsFoundAgain", []patch{
 		{"gateway/steer/view.go", "v.noteVacancy(l)", ""},
@@ -195,7 +195,7 @@ var juryMutants = []policyMutant{
 		{"jury/nominees.go", "if c.tenure == nil {", "if true {"},
 	}},
 	{"a jury for a name that is not listed yet", "TestAGuestGetsAJuryBeforeGatewaysSeeItsName", []patch{
-		{"jury/guests.go", "e.Instance == holder.Instance", "false && e.shown"},
+		{"jury/guests.go", "d.instances[holder.Instance] > 0", "false"},
 	}},
 	{"every juror must find the directory", "TestADirectoryThatHasForgottenWaitsForTheFleet", []patch{
 		{"jury/jury.go", "len(union(r.Awaited, r.Done)) == len(r.Done)", "len(r.Done) > 0"},
