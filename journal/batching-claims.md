@@ -1,0 +1,31 @@
+# Batching claims, and seating a jury once
+
+At full size 2,000 stages took 12 s to get names. A member let four calls through at a time, and each kept its place until Raft had committed it: about 160 claims a second. Then every stage changed its jury for each of the first gateways, which made 10,000 more writes that passed no gate. Each write that changes a name is also one message to every gateway's watch.
+
+## Claims
+
+A member now takes all claims that are waiting, up to 100, and commits them as one transaction with each nested inside. The next batch forms while that one is in Raft, so a lone claim waits for nothing. Changes of jury have a batcher of their own, which skips the gate as they did.
+
+- **etcd tests all nested guards before it applies anything.** Two claims of one name in one batch would both succeed. So a call waits for the next batch if an earlier one writes a key that it tests or writes.
+- **Names in one batch share an epoch's number,** since that is the revision. Epochs are compared only within a name, or with how far a watch has come, and a watch gets a revision whole.
+- **The client asks for it** with a header. An error is the whole batch's, so only calls that fail alike may share one. A full store still takes deletes, and releases therefore go alone. A member of the last release ignores the header.
+- **A read of single keys** waits for an idle thread as before, but keeps no place during its round trip. Each claim begins with one.
+- **A first start** had each client wait out the whole quiet time from its own arrival, and then write that it was over. They now look twice a second, and the reaper, which came first, ends it.
+
+| Way | Why not |
+| --- | --- |
+| More places at the gate | Raft would share its flushes, but each watcher would still get a message for each claim: 168,000 at full size. Argued |
+| Claims over the renewals' relay | A second format for guards and replies, and a wait of up to 80 ms for a lone claim. Argued |
+
+## Juries
+
+A stage still seats the first gateway that reaches it at once, since until then it loses its name with the directory. For the rest it waits until they have stopped coming: twice as long as they have been coming, from 50 to 500 ms. The loss of a juror brings a roll call as soon as before. No rule of the jury changed.
+
+In the simulator, with seven gateways that come 20, 100 or 300 ms apart, a stage changes its jury about twice. One roll call for each arrival made that 3 times at 20 ms, and 5 times at 100 ms. Waiting for the first juror too would make it once, and was not built: it widens a known issue.
+
+**A guest that no directory lists gets no new seat.** It sees no marks, so it would keep a dead holder's name reserved. A guest that the directory does list has a watch, and sits like any gateway. After a power loss those may be all that there are, for six hours.
+
+## What went wrong
+
+- **A first greeting looked like a guest that had got its name,** since an empty identity also has the epoch 0. Every arrival then called the roll, and the count stayed at 5.
+- **With 2,000 stages and three members on two shared cores, the directory fell behind** and stages became guests. A third of each gateway's time then went to welcoming them: it sorted all names, and settled its view, for each. It now finds a guest's predecessor by address, and settles once for all that have come.

@@ -1,0 +1,37 @@
+# One deal of cells
+
+[Each gateway dealt the fleet by itself.](dividing-into-cells.md) At full size that failed in four ways.
+
+- A gateway with no name had no cell, so every stage looked short of replicas, and it borrowed one more cell every 20 ms. Once named it dialled them all. 80 of 84 gateways had over 1,990 links, where 200 do.
+- Three gateways make one cell, so the first three dialled everything.
+- Each new count of cells dealt everybody anew. In a zone's return, gateways believed in 8 to 11 cells.
+- A gateway that started after a loss had other cells than those that remembered it, so its resumes searched every cell.
+
+## What is stored
+
+One value for each model version and protocol: the cell of each machine, gateway, or replica of a large machine. That is 3 KB at full size. Whoever has no seat in it goes to a cell by rendezvous hashing, so a stage that joins needs no write, and all agree on its cell. Gateways ask every 400 ms whether the value has changed, by its digest.
+
+| Way | Why not |
+| --- | --- |
+| Store only the count, and keep dealing alike | The deal also depends on who has lately left, which a new gateway cannot know |
+| The deal in a gateway's record, which the watch brings | A record has 4 KiB, and 2,000 machines need 28 KB. It would also end with that gateway |
+| The cell in each node's own record | Evening out would need a write by every stage that moves, and stages do not read the directory |
+| A watch on the key | It saves 400 ms, and needs all the checks for a stale member again |
+
+These were argued, and not built. The old way is in ea9b975e.
+
+## Who deals
+
+Any gateway does, if there are stages for another cell or it has no seat. It stores its deal only if the old one is still there, and otherwise takes the winner's. Until then it lists no more stages. Only the oldest gateway evens cells out or makes them fewer, since it remembers best who has left. Two with different memories would undo each other's deals for ever.
+
+A deal starts from the last one. Of 20 machines that joined 125 in turn, the median moved no other process, where it moved 32. The two that made a new cell moved 182 and 198, where the worst moved 492 and 581. A deal that moves nobody keeps its id, which cursors and retries go by.
+
+**The first three.** A fleet of 2,000 stages and three gateways is either starting, or meant to be so. Only time tells. So for as long as gateways keep coming, with gaps under 5 s, cells are counted by the stages alone and nobody takes an empty one over. A deal says if it was cut for want of gateways, so that one which restarts later does not divide the fleet again. The cost: a large fleet with few gateways has only their own cells for its first 5 s.
+
+**With no directory,** gateways keep the deal, and save it with their view. They put it back after a wipe. A gateway whose fleet has outgrown the deal, and that cannot store another, deals alone until the directory answers. Listing everything was the other choice, and a slow directory is when that hurts most.
+
+## What went wrong
+
+- **Keeping seats in the order of their hashes left the large machines over.** With stages scattered at random, cells had 37 to 49 peers. Largest first gave 39 to 46.
+- **A cell of the first 5 s has few gateways,** so they introduced outsiders for its juries, and those kept their seats for good. Introductions now wait until the deal has settled.
+- **Two tests lost their point.** They needed gateways that disagree, and streams outside their cell, and the new deal gave neither. Both now store a shuffled deal.
