@@ -11,7 +11,6 @@ import (
 // knownSeeds are the expected failures among the seeds of `make sim`, each with words of the only failure that it may have.
 // A change to the protocol changes what a seed does, so take out one that then passes.
 var knownSeeds = map[uint64]string{
-	6925:  "had computed under epoch",
 	17641: "still keeps a stream's results",
 	17880: "still keeps a stream's results",
 }
@@ -31,12 +30,6 @@ func failureOf(t *testing.T, seed uint64) (expected error) {
 		expected = errors.New(failure)
 	}
 	return expected
-}
-
-// In a split, a stage that is being moved becomes a guest, and its successor gets the name as the split heals.
-func TestKnownASeedHasAGuestDeliverAResultOfItsOldEpoch(t *testing.T) {
-	t.Parallel()
-	known.Fails(t, "guest-delivers-old-epochs-result", failureOf(t, 6925))
 }
 
 // Results that are handed on wait for 3 s on a cut link.
