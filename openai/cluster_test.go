@@ -165,7 +165,7 @@ func (c *cluster) front(changes ...func(*Server)) *front {
 			c.t.Error(err)
 		}
 	})
-	await(c.t, "the gateway to see every stage", func() bool { return len(gateway.Holders()) >= len(c.stages) })
+	await(c.t, "the gateway to see every stage of its cell", func() bool { return len(gateway.Holders())*gateway.Stats().Cells >= len(c.stages) })
 	if len(c.stages) > 0 {
 		await(c.t, "the gateway to be ready", func() bool { return gateway.Ready() == nil })
 	}

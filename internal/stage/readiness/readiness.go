@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,8 @@ const (
 	approvalLife = 5 * time.Second
 	// maxHosts is how many gateways a guest asks at most.
 	maxHosts = 64
+	// askedPerCell is how many gateways of each cell a stage asks why none has reached it.
+	askedPerCell = 3
 )
 
 // Probe is what the gateways last said of a stage. Their silence or absence changes nothing, so
@@ -80,7 +83,7 @@ func (r *Probe) Check(p *process.Process) error {
 // refresh renews the verdict, or returns why it cannot.
 func (r *Probe) refresh(p *process.Process) error {
 	if r.approver.Name != "" && !r.approved() {
-		_ = r.ask(p, []directory.Record{r.approver}) // which spares the directory; failing that, all are asked
+		_ = r.ask(p, []directory.Record{r.approver}) // which spares the directory; failing that, others are asked
 	}
 	if r.approved() {
 		return nil
@@ -96,13 +99,32 @@ func (r *Probe) refresh(p *process.Process) error {
 	case err != nil:
 		return err
 	case len(own) > 0:
-		return r.ask(p, own)
+		return r.ask(p, worthAsking(own, slices.Concat(p.Node.LinkedJurors())))
 	case others > 0:
 		r.decide(fmt.Errorf("no gateway has the stage's model settings (version %s) and protocol (%d)", p.Info.Model, p.Info.Protocol))
 	case r.verdict.Load() == nil:
 		r.decide(nil) // stages may start first
 	}
 	return nil
+}
+
+// worthAsking returns the gateways that have a link with the stage, since no other can use it. With none, a few of each
+// cell can say why. In a cold start, a question from every stage to every gateway would be most of the fleet's handshakes.
+func worthAsking(gateways, linked []directory.Record) []directory.Record {
+	chosen := slices.DeleteFunc(slices.Clone(gateways), func(gateway directory.Record) bool {
+		return !slices.ContainsFunc(linked, func(peer directory.Record) bool { return peer.Instance == gateway.Instance })
+	})
+	if len(chosen) > 0 {
+		return chosen
+	}
+	asked := map[int]int{}
+	for _, i := range rand.Perm(len(gateways)) {
+		info, _ := roster.Decode(gateways[i])
+		if asked[info.Cell]++; asked[info.Cell] <= askedPerCell {
+			chosen = append(chosen, gateways[i])
+		}
+	}
+	return chosen
 }
 
 func (r *Probe) approved() bool { return time.Since(r.approvedAt) < approvalLife }

@@ -12,6 +12,7 @@ import (
 	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/process"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/transport/tcp"
 )
@@ -63,6 +64,26 @@ func TestAGuestIsReadyIfAnyOfItsHostsUsesIt(t *testing.T) {
 	for end := time.Now().Add(5 * time.Second); probe.Check(stage) != nil; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(end) {
 			t.Fatal(probe.Check(stage))
+		}
+	}
+}
+
+func TestAStageAsksOnlyAFewGateways(t *testing.T) {
+	var gateways []directory.Record
+	for i := range 84 {
+		gateways = append(gateways, directory.Record{Instance: uint64(i), Meta: roster.Info{Role: roster.Gateway, Cell: 1 + i%12}.Encode()})
+	}
+	linked := []directory.Record{{Instance: 5}, {Instance: 17}, {Instance: 1000}}
+	if asked := worthAsking(gateways, linked); len(asked) != 2 || asked[0].Instance != 5 || asked[1].Instance != 17 {
+		t.Errorf("with links, it asks %v", asked)
+	}
+	inCell := map[uint64]int{}
+	for _, gateway := range worthAsking(gateways, linked[2:]) {
+		inCell[gateway.Instance%12]++
+	}
+	for cell := range uint64(12) {
+		if inCell[cell] != askedPerCell {
+			t.Errorf("with no link, it asks %d of cell %d", inCell[cell], cell+1)
 		}
 	}
 }
