@@ -119,6 +119,7 @@ type Move struct {
 	Stage    int
 	From, To link.Identity
 	Reason   string
+	Silence  Silence
 	// Position is the new holder's resume point.
 	Position int
 }
