@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory/memory"
+	"fernhollow.example/baton/internal/base/turns"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/transport"
 )
@@ -22,11 +23,11 @@ func holdLock(n *Node) (release func()) {
 	return sync.OnceFunc(func() { close(released) })
 }
 
-func awaitQueue(t *testing.T, n *Node, q queue, length int) {
+func awaitQueue(t *testing.T, n *Node, q turns.Queue, length int) {
 	t.Helper()
 	for end := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
 		n.line.mu.Lock()
-		present := n.line.waiting[q].Len()
+		present := n.line.waiting.Len(q)
 		n.line.mu.Unlock()
 		if present >= length {
 			return
@@ -39,23 +40,23 @@ func awaitQueue(t *testing.T, n *Node, q queue, length int) {
 
 func TestNoKindOfEventWaitsBehindAnother(t *testing.T) {
 	const size = 1000
-	for flooded := range queues {
+	for flooded := range turns.Queues {
 		n := start(t, memory.New(testLease), nil)
 		release := holdLock(n)
 		defer release()
 		var all sync.WaitGroup
-		served, others := 0, int(queues)-1
+		served, others := 0, int(turns.Queues)-1
 		for range size {
 			all.Go(func() {
 				n.run(flooded, true, func(clock.Time) {
 					if served++; others > 0 {
-						time.Sleep(slice)
+						time.Sleep(turns.Slice)
 					}
 				})
 			})
 		}
 		awaitQueue(t, n, flooded, size)
-		for q := range queues {
+		for q := range turns.Queues {
 			if q == flooded {
 				continue
 			}
@@ -94,8 +95,8 @@ func TestAJurorsFrameDoesNotQueueWithOthers(t *testing.T) {
 	defer holdLock(n)()
 	go n.network.read(&conn{}, &oneFrame{frame: []byte{data}})
 	go n.network.read(&conn{}, &oneFrame{frame: []byte{court}})
-	awaitQueue(t, n, arrivals, 1)
-	awaitQueue(t, n, vital, 1)
+	awaitQueue(t, n, turns.Arrivals, 1)
+	awaitQueue(t, n, turns.Vital, 1)
 }
 
 // tickCounter is a machine that counts its ticks.
@@ -116,7 +117,7 @@ func TestEventsThatWaitShareATick(t *testing.T) {
 	for range size {
 		all.Go(func() { n.Do(func(clock.Time) {}) })
 	}
-	awaitQueue(t, n, vital, size)
+	awaitQueue(t, n, turns.Vital, size)
 	release()
 	all.Wait()
 	n.Inspect(func(clock.Time) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/base/turns"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/transport"
 )
@@ -31,7 +32,7 @@ type conn struct {
 
 // report applies an event of a connection, unless the table has closed it since.
 func (w *network) report(c *conn, event func(link.ConnID, clock.Time)) (open bool) {
-	w.node.run(arrivals, true, func(now clock.Time) {
+	w.node.run(turns.Arrivals, true, func(now clock.Time) {
 		if open = !c.closed; open {
 			event(c.id, now)
 		}
@@ -50,7 +51,7 @@ func (w *network) Dial(id link.ConnID, address string) {
 	go func() {
 		began := clock.Now()
 		wire, err := w.node.config.Transport.Dial(ctx, address)
-		w.node.run(arrivals, false, func(now clock.Time) { w.node.noteDial(address, err, now-began) })
+		w.node.run(turns.Arrivals, false, func(now clock.Time) { w.node.noteDial(address, err, now-began) })
 		if err != nil {
 			w.node.config.Logger.Debug("a dial failed", "address", address, "error", err)
 			w.report(c, w.links.Broken)
@@ -148,9 +149,9 @@ func (w *network) read(c *conn, wire transport.Conn) {
 		w.links.Broken(c.id, now)
 	}
 	for open && err == nil {
-		q := arrivals
+		q := turns.Arrivals
 		if frame, err = wire.Receive(); link.IsUrgent(frame) {
-			q = vital
+			q = turns.Vital
 		}
 		if !w.node.run(q, true, takeRun) {
 			return
@@ -173,7 +174,7 @@ func (n *Node) serve(wire transport.Conn) {
 	defer func() { _ = wire.Close() }()
 	var w *network
 	c := &conn{wire: wire}
-	if !n.run(arrivals, true, func(now clock.Time) {
+	if !n.run(turns.Arrivals, true, func(now clock.Time) {
 		w, c.id = n.network, n.links.Accepted(now) // which also limits the wait for the first frame
 		w.conns[c.id] = c
 	}) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"fernhollow.example/baton/internal/base/turns"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -18,32 +19,32 @@ const (
 
 // Do applies an event under the node's lock, and sends what comes of it. The event may run on another goroutine.
 // It does nothing and returns false once the node has stopped.
-func (n *Node) Do(event func(now clock.Time)) bool { return n.run(vital, true, event) }
+func (n *Node) Do(event func(now clock.Time)) bool { return n.run(turns.Vital, true, event) }
 
 // DoBatched is Do for events that come in crowds, such as new requests. However many wait, they hold no other kind up.
 // If the last one was only a moment ago, what comes of this one waits for company, so that a crowd wakes each peer
 // once and its tokens go round together. A lone event never waits.
-func (n *Node) DoBatched(event func(now clock.Time)) bool { return n.run(crowd, true, event) }
+func (n *Node) DoBatched(event func(now clock.Time)) bool { return n.run(turns.Crowd, true, event) }
 
 // Inspect runs a function that sends nothing under the node's lock, even after the node has stopped.
 // It waits for no event but those of the present turn, so it is late only if the node is stuck.
-func (n *Node) Inspect(look func(now clock.Time)) { n.run(looks, false, look) }
+func (n *Node) Inspect(look func(now clock.Time)) { n.run(turns.Looks, false, look) }
 
 // InspectBatched is Inspect for callers that come in crowds.
-func (n *Node) InspectBatched(look func(now clock.Time)) { n.run(crowd, false, look) }
+func (n *Node) InspectBatched(look func(now clock.Time)) { n.run(turns.Crowd, false, look) }
 
 // Until waits for a condition, which is checked under the lock. It reports false if ctx ended or
 // the node stopped first. It polls, so it is for rare things such as the end of a drain.
 func (n *Node) Until(ctx context.Context, condition func(now clock.Time) bool) bool {
-	return n.poll(ctx, vital, condition)
+	return n.poll(ctx, turns.Vital, condition)
 }
 
 // UntilBatched is Until for callers that come in crowds.
 func (n *Node) UntilBatched(ctx context.Context, condition func(now clock.Time) bool) bool {
-	return n.poll(ctx, crowd, condition)
+	return n.poll(ctx, turns.Crowd, condition)
 }
 
-func (n *Node) poll(ctx context.Context, q queue, condition func(now clock.Time) bool) bool {
+func (n *Node) poll(ctx context.Context, q turns.Queue, condition func(now clock.Time) bool) bool {
 	met := false
 	for check := func(now clock.Time) { met = condition(now) }; n.run(q, true, check); {
 		if met || !n.sleep(ctx, 10*time.Millisecond) {
@@ -54,7 +55,7 @@ func (n *Node) poll(ctx context.Context, q queue, condition func(now clock.Time)
 }
 
 // run returns once an event has had its turn, and reports whether it ran.
-func (n *Node) run(q queue, sends bool, event func(now clock.Time)) bool {
+func (n *Node) run(q turns.Queue, sends bool, event func(now clock.Time)) bool {
 	w, _ := waiters.Get().(*waiter)
 	w.event, w.queue, w.sends, w.ran, w.done = event, q, sends, false, false
 	for n.line.join(w); n.line.await(w); {
@@ -74,28 +75,26 @@ func (n *Node) run(q queue, sends bool, event func(now clock.Time)) bool {
 func (n *Node) takeTurn(holder *waiter) (batched bool) {
 	defer n.line.endTurn(holder)
 	defer n.commitAudit()
-	needsTick := false
-	apply := func(w *waiter, now clock.Time) {
-		if w.ran = !w.sends || !n.stopped; !w.ran {
-			return
+	needsTick, now := false, clock.Now()
+	for w := n.line.next(now); w != nil; w = n.line.next(now) {
+		if w.ran = !w.sends || !n.stopped; w.ran {
+			w.event(now)
 		}
-		switch w.event(now); {
-		case !w.sends:
-		case w.queue != crowd:
+		switch {
+		case !w.ran || !w.sends:
+		case w.queue != turns.Crowd:
 			needsTick = true
-		default:
-			lone := !batched && now-clock.Time(n.batchedAt.Load()) > crowdGap
-			needsTick, batched = needsTick || lone, true
+		case needsTick:
+		case batched || now-clock.Time(n.batchedAt.Load()) <= crowdGap:
+			batched = true
+			n.postpone(now)
+		default: // it is alone, or the first of a crowd
+			batched, needsTick = true, true
 		}
+		now = clock.Now()
 	}
-	n.line.serve(looks, apply)
-	if n.line.serve(crowd, apply); batched && !needsTick {
-		n.postpone(clock.Now())
-	}
-	n.line.serve(vital, apply)
-	n.line.serve(arrivals, apply)
 	if needsTick {
-		n.tick(clock.Now())
+		n.tick(now)
 	}
 	if batched {
 		n.batchedAt.Store(int64(clock.Now()))

@@ -38,7 +38,7 @@ func (p *place) spare() *owner.Binding { return p.g.Spare(p.stage) }
 func (p *place) unchanged() bool { return p.g.Routed() && p.g.Current(p.stage) == p.current }
 
 func (s *Gateway) reconcile(g *owner.Generation, now clock.Time) {
-	s.visits++
+	s.effort.Visits++
 	s.passFailures(g)
 	if s.seek(g, now) && g.Routed() {
 		return

@@ -108,7 +108,7 @@ type Gateway struct {
 	restUntil        clock.Time // see Ticked
 	revoking         bool       // health advised that at the latest look
 	exposed          int
-	visits           int
+	effort           Effort
 }
 
 // round is one pass over all generations.
@@ -160,6 +160,7 @@ func (s *Gateway) Tick(now clock.Time) {
 	s.Relay.Tick(now)
 	due := now >= s.lookAt() || s.revoking && now >= s.Owner.Deadline() // no holder loses its work on an old verdict
 	if due {
+		s.effort.Looked += len(s.view.listed)
 		s.tendScope(now)
 		s.tendUnrouted(now)
 		s.lookAtHolders(now)
@@ -223,9 +224,6 @@ func (s *Gateway) noteChange(g *owner.Generation) {
 }
 
 func (s *Gateway) tickBy(at, now clock.Time) { s.tickAt = min(s.tickAt, max(at, now)) }
-
-// Visits is how often the gateway has gone through a generation's route, which is most of its policy's work.
-func (s *Gateway) Visits() int { return s.visits }
 
 // Settled reports whether every listed holder has answered.
 func (s *Gateway) Settled() bool {

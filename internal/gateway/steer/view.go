@@ -92,6 +92,7 @@ func peerOf(h *health.Holder) *owner.Peer {
 // Apply takes changes from the directory. Most are of other cells, and cost only their entry in the layout.
 func (s *Gateway) Apply(changes []directory.Change, now clock.Time) {
 	v := &s.view
+	s.effort.Changes += len(changes)
 	// The gateway's share depends on its name, and hearsay lasts until the watch has caught up.
 	concerned := v.settledAs != s.Name() || len(s.introductions.hearsay) > 0
 	for _, change := range changes {
@@ -194,6 +195,7 @@ func (s *Gateway) hasLeft(l *listing, now clock.Time) bool {
 func (s *Gateway) settleView(now clock.Time) {
 	v := &s.view
 	s.listStrangers(now)
+	s.effort.Settled += len(v.listed)
 	holders := make([]*health.Holder, 0, len(v.listed))
 	v.settledAs, v.hosts, v.publicNames = s.Name(), map[string]bool{}, make(map[string]bool, len(v.listed))
 	v.listed = slices.DeleteFunc(v.listed, func(l *listing) bool {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/base/turns"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
@@ -149,7 +150,7 @@ func (c *caller) finish(err error, at time.Duration) {
 func (c *caller) hangUp() {
 	if a := c.attempt; a != nil {
 		c.attempt = nil
-		a.front.process.turn(a.cancel)
+		a.front.process.turnIn(turns.Crowd, a.cancel)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"fernhollow.example/baton/internal/base/turns"
 	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
@@ -39,7 +40,7 @@ func (t *ticket) waitsOn(err error, client relay.Client) bool {
 	}
 	w := t.gateway.world
 	w.after(8*time.Millisecond+w.upTo(4*time.Millisecond), func() {
-		t.gateway.turn(func(now clock.Time) {
+		t.gateway.turnIn(turns.Crowd, func(now clock.Time) {
 			switch t.request.Patient = now-t.offeredAt < 800*time.Millisecond; {
 			case t.sink == nil:
 			case t.request.Patient && t.gateway.owner.Measuring(t.sink):

@@ -10,6 +10,10 @@ type costs struct {
 	message     time.Duration // to make it and to take it; the receiver pays
 	kibibyte    time.Duration // at each end of a connection, and to export or import
 	newState    time.Duration // a binding's memory
+	// A gateway pays these under its lock. journal/the-lock.md says where they come from.
+	change, visit   time.Duration // for one of each in steer.Effort
+	looked, settled time.Duration // likewise
+	routed          time.Duration // for a request, and each holder that the gateway lists
 	// A gateway pays these beside its owner's thread.
 	token       time.Duration // written to a client
 	request     time.Duration
@@ -19,6 +23,8 @@ type costs struct {
 var realCosts = costs{
 	wake: 20 * time.Microsecond, write: 14 * time.Microsecond, read: 5 * time.Microsecond,
 	message: 2 * time.Microsecond, kibibyte: time.Microsecond, newState: 10 * time.Microsecond,
+	change: 12 * time.Microsecond, visit: 5 * time.Microsecond,
+	looked: 400 * time.Nanosecond, settled: time.Microsecond, routed: 300 * time.Nanosecond,
 	token: 10 * time.Microsecond, request: 150 * time.Microsecond, promptToken: 60 * time.Nanosecond,
 }
 
@@ -30,7 +36,7 @@ func (c *costs) ofBytes(n int) time.Duration { return c.kibibyte * time.Duration
 // forShare returns the costs at which a share of the streams keeps machines as busy as all would.
 // Wake-ups and system calls stay, since they follow links and timers more than streams.
 func (c costs) forShare(share float64) costs {
-	for _, cost := range []*time.Duration{&c.message, &c.kibibyte, &c.newState, &c.token, &c.request, &c.promptToken} {
+	for _, cost := range []*time.Duration{&c.message, &c.kibibyte, &c.newState, &c.visit, &c.routed, &c.token, &c.request, &c.promptToken} {
 		*cost = times(*cost, 1/share)
 	}
 	return c

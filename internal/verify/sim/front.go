@@ -38,7 +38,7 @@ func (f *front) accept(a *attempt) {
 	a.openedAt = w.now
 	f.reader.add(func() {
 		f.reader.owed += w.costs.request + w.costs.promptToken*time.Duration(len(request.Prompt)+len(request.Seen))
-		f.reader.next = func() { f.process.turn(a.generate) }
+		f.reader.next = func() { f.process.takeRequest(a.generate) }
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/base/turns"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/sys/hosts"
 )
@@ -222,7 +223,7 @@ func (s *sockets) Dial(id link.ConnID, address string) {
 		if to.host != nil {
 			e.pipe, far.pipe = newPipe(e), newPipe(far)
 		}
-		to.turn(func(now clock.Time) {
+		to.turnIn(turns.Arrivals, func(now clock.Time) {
 			if far.sockets = to.sockets; !far.closed {
 				far.id = to.links.Accepted(now)
 				to.sockets.ends[far.id] = far
@@ -295,7 +296,7 @@ func (s *sockets) closeAll() {
 // tell gives the end's table news of it.
 func (e *end) tell(news func(*link.Table, link.ConnID, clock.Time)) {
 	p := e.sockets.process
-	p.turn(func(now clock.Time) {
+	p.turnIn(turns.Arrivals, func(now clock.Time) {
 		if !e.sockets.closed && e.sockets.ends[e.id] == e {
 			news(p.links, e.id, now)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/base/turns"
 	"fernhollow.example/baton/internal/gateway/steer"
 	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/record"
@@ -61,6 +62,7 @@ type process struct {
 	callEndsAt clock.Time
 	owner      *steer.Gateway // nil in a stage
 	view       view
+	lock       lock
 	court      *jury.Court
 	folderLost bool // no later gateway can learn of its exit
 	life            // its present instance
@@ -244,10 +246,14 @@ func (p *process) Closed(s *link.Session, why link.Reason, now clock.Time) {
 	p.machine.Closed(s, why, now)
 }
 
-// turn lets the process handle one event: now, after its pause, or never if it is dead.
-func (p *process) turn(handle func(now clock.Time)) {
+// turn lets the process handle one event of its own: now, after its pause, or never if it is dead.
+func (p *process) turn(handle func(now clock.Time)) { p.turnIn(turns.Vital, handle) }
+
+func (p *process) turnIn(q turns.Queue, handle func(now clock.Time)) {
 	switch {
 	case p.dead:
+	case p.hasLock():
+		p.awaitLock(q, handle)
 	case p.host != nil:
 		p.main.add(func() {
 			handle(p.clock())
@@ -281,7 +287,7 @@ func (p *process) settle() {
 	if p.owner != nil && p.world.meddling {
 		p.world.launchWrongly(p.owner, now)
 	}
-	p.machine.Tick(now)
+	p.tickMachine(now)
 	if p.holder != nil {
 		p.noteStanding()
 	} else {
@@ -318,7 +324,7 @@ func (p *process) timerFired() {
 	if p.world.now != p.timerAt {
 		return
 	}
-	if p.timerAt = clock.Never; p.host != nil && !p.dead {
+	if p.timerAt = clock.Never; p.host != nil && !p.dead && !p.hasLock() {
 		p.main.add(p.onSettle)
 	} else {
 		p.turn(func(clock.Time) {})

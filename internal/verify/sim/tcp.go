@@ -4,7 +4,9 @@ import (
 	"math/bits"
 	"time"
 
+	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/fifo"
+	"fernhollow.example/baton/internal/base/turns"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -35,7 +37,8 @@ type pipe struct {
 	unacked int
 	gaps    int // frames that got through behind a lost one
 
-	onArrival, onRead func()
+	onArrival func()
+	onRead    func(clock.Time)
 }
 
 func newPipe(to *end) *pipe {
@@ -135,15 +138,19 @@ func (p *pipe) arrive() {
 func (p *pipe) wakeReader() {
 	if e := p.to; !p.reading && p.arrived.Len() > 0 && e.id != 0 && !e.closed && !e.sockets.process.dead {
 		p.reading = true
-		e.sockets.process.main.add(p.onRead)
+		q := turns.Arrivals
+		if link.IsUrgent(p.arrived.First()) {
+			q = turns.Vital
+		}
+		e.sockets.process.turnIn(q, p.onRead)
 	}
 }
 
 // read takes a run of small frames in one turn, as a node does.
-func (p *pipe) read() {
+func (p *pipe) read(now clock.Time) {
 	e := p.to
 	reader := e.sockets.process
-	w, now := reader.world, reader.clock()
+	w := reader.world
 	reader.charge(w.costs.read)
 	for size := 0; size <= smallFrame && p.arrived.Len() > 0 && !e.closed; {
 		frame := p.arrived.Pop()
@@ -152,7 +159,6 @@ func (p *pipe) read() {
 		e.take(frame, now)
 		w.network.frames.recycle(frame)
 	}
-	reader.settle()
 	p.reading = false
 	p.wakeReader()
 }
