@@ -11,7 +11,16 @@ import (
 // dearTurn is what one retry once cost a gateway that listed 2,000 stages.
 const dearTurn = 15 * time.Millisecond
 
-// flooded returns a replay of long streams through one gateway. Its other traffic lasts from the second second to the fifth.
+var lockMutants = []policyMutant{
+	{"a queue for each kind of event", "TestRequestsForThriceAGatewaysTimeHoldUpNoLeaseOrToken", []patch{
+		{"base/turns/turns.go", "l.waiting[q].Push(event)", "l.waiting[Vital].Push(event)"},
+	}},
+	{"a slice for each queue", "TestRequestsForThriceAGatewaysTimeHoldUpNoLeaseOrToken", []patch{
+		{"base/turns/turns.go", "now-l.since < Slice", "true"},
+	}},
+}
+
+// flooded returns a replay of long streams through one gateway, and of some other traffic.
 func flooded(t *testing.T, other ...trafficClass) *replay {
 	t.Helper()
 	file := smallWorkload()
@@ -46,14 +55,14 @@ func TestRequestsForThriceAGatewaysTimeHoldUpNoLeaseOrToken(t *testing.T) {
 }
 
 // This is the other test's control: the simulator must be able to show the collapse that it rules out.
-func TestTheSameWorkAheadOfAGatewaysRenewalsCostsItsLease(t *testing.T) {
+func TestTheSameWorkInOneQueueWithFramesStallsAllStreams(t *testing.T) {
 	r := flooded(t)
 	gateway := r.fronts[0].process
 	for i := range 600 {
-		r.at(1+seconds(i)/200, func() { gateway.turnIn(turns.Vital, func(clock.Time) { gateway.charge(dearTurn) }) })
+		r.at(1+seconds(i)/200, func() { gateway.turnIn(turns.Arrivals, func(clock.Time) { gateway.charge(dearTurn) }) })
 	}
-	if unleased, wait := r.harm(); unleased < time.Second || wait < time.Second {
-		t.Errorf("measured: no lease for only %v, and a wait of %v", unleased, wait)
+	if _, wait := r.harm(); wait < 2*time.Second {
+		t.Errorf("measured: the worst wait was only %v", wait)
 	}
 }
 
