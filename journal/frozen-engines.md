@@ -17,6 +17,8 @@ A stopped process is frozen whatever the engine is. A sleeping one may be waitin
 
 A stage with no peer in the directory keeps waiting. Its streams have nowhere to go, and loading the weights again may take longer than the freeze.
 
+**What went wrong.** A prompt that hung a `never_sleeps` engine was not barred. The abandoned call returned only after the engine's 100 ms to exit, and its stage had left after 10, with no word of who was in the call. The call now returns first.
+
 ## Result
 
 SmolLM2-135M on two replicas of two stages, four sampled streams, four shared cores. The busiest stage's engine got SIGSTOP, twice. The worst gaps were 2.38 and 2.35 s, against 0.17 s in a calm run, and all text was the same as in that run.

@@ -222,8 +222,10 @@ func (c *conn) follow() {
 	c.socket.Close()
 	if c.child != nil {
 		defer c.child.stop() // last, so that failover does not wait for it
-		exit := c.child.exit()
-		if exit != nil && errors.Is(err, errHungUp) {
+		if c.lifetime.Err() != nil {
+			// It was given up, and its stage is about to exit. The call must return first, or nobody learns who was in it.
+			defer c.child.exit() //nolint:errcheck // it only gives the engine time
+		} else if exit := c.child.exit(); exit != nil && errors.Is(err, errHungUp) {
 			err = exit
 		}
 	}
