@@ -19,7 +19,9 @@ A refusal stops a fleet, so the check must not be wrong:
 - An inexact engine may round what it exports. So a late export is compared with an early one, and not with no move at all.
 - An export that fails is only logged. Requests then go on by rebuilds, with right tokens.
 
-**Limits.** The last stage shows only 12 sampled tokens, so a small error there can pass. State that points into the process's own memory passes too. An engine that gets no made-up input is not checked.
+**What went wrong.** The check first sampled at temperature 1, so that the last stage's tokens would show more, and gave two generations one seed. Engines that record their steps took those for requests, and for steps that ran twice. One that marks its outputs with the time was refused. Made-up input now has no temperature, as before, and generations share a seed only once their results have differed.
+
+**Limits.** The last stage shows only its 12 likeliest tokens, so a small error there can pass. State that points into the process's own memory passes too. An engine that gets no made-up input is not checked.
 
 ## Engines with no export
 

@@ -40,16 +40,16 @@ var (
 
 // CheckMoves returns an error that wraps [ErrStateDiffers] if moved state gives other results. It passes an engine
 // that does not repeat its results, since that shows nothing. Any other error is the engine's own.
-// ignoresSeed is as in [Sample].
-func CheckMoves(engine model.Engine, spec model.Spec, stage int, ignoresSeed bool) error {
+func CheckMoves(engine model.Engine, spec model.Spec, stage int) error {
 	if spec.NoExport {
 		return nil
 	}
 	var failure error
+	seed := rand.Uint64
 	after := func(m move) (outputs []byte) {
 		if failure == nil {
 			failure = rehearse(engine, spec, stage, func(r *rehearsal) (err error) {
-				outputs, err = r.resultsAfter(m, ignoresSeed)
+				outputs, err = r.resultsAfter(m, seed)
 				return err
 			})
 		}
@@ -60,6 +60,11 @@ func CheckMoves(engine model.Engine, spec model.Spec, stage int, ignoresSeed boo
 	if spec.Inexact && spec.StateBytes > 0 {
 		reference, suspect = causes[0], causes[2]
 	}
+	// Engines tell generations apart by their seeds, so they share one only if the results may depend on it.
+	if bytes.Equal(after(reference), after(suspect)) {
+		return failure
+	}
+	seed = func() uint64 { return FirstInput }
 	want := after(reference)
 	differs := func(m move) bool {
 		got := after(m)
@@ -80,17 +85,12 @@ func CheckMoves(engine model.Engine, spec model.Spec, stage int, ignoresSeed boo
 }
 
 // resultsAfter makes a move, and returns the outputs of the next positions. The inputs are the same for every move.
-func (r *rehearsal) resultsAfter(m move, ignoresSeed bool) ([]byte, error) {
+func (r *rehearsal) resultsAfter(m move, seed func() uint64) ([]byte, error) {
 	moved := min(movedPositions, r.limits.Positions, r.spec.MaxPositions/2)
 	next := min(nextPositions, r.limits.Positions, r.spec.MaxPositions-moved)
-	// A sampled token follows small changes of the last stage's logits, where the likeliest would hide them.
-	sampling := model.Sampling{Temperature: 1, Seed: FirstInput}
-	if ignoresSeed {
-		sampling.Seed = rand.Uint64()
-	}
-	firstSampling, firstPrompt := sampling, moved
+	firstSampling, firstPrompt := model.Sampling{Seed: seed()}, moved // no made-up input has a temperature
 	if m.ownSampling && r.spec.StateIgnoresSampling {
-		firstSampling = model.Sampling{Seed: rand.Uint64()}
+		firstSampling = model.Sampling{TopP: 0.5, TopK: 2, Seed: rand.Uint64()}
 	}
 	if m.nextTurn {
 		firstPrompt = 1
@@ -110,7 +110,7 @@ func (r *rehearsal) resultsAfter(m move, ignoresSeed bool) ([]byte, error) {
 		}
 		*r.random = inputs
 	}
-	second, piece := r.newGenerationWith(moved, sampling), moved
+	second, piece := r.newGeneration(moved, seed()), moved
 	if m.pieces {
 		piece = moved/2 + 1
 	}

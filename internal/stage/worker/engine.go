@@ -93,7 +93,7 @@ func prepare(order Order, lost func(cause error)) (prepared Prepared, err error)
 // checkMoves refuses an engine whose standbys and cached prefixes would give wrong tokens. One that only fails
 // in them may serve, since a request whose state cannot be moved is rebuilt.
 func checkMoves(order Order, prepared Prepared) error {
-	err := warmup.CheckMoves(prepared.Engine, order.Spec, order.Stage, prepared.Sample != nil && prepared.Sample.IgnoresSeed)
+	err := warmup.CheckMoves(prepared.Engine, order.Spec, order.Stage)
 	if errors.Is(err, warmup.ErrStateDiffers) || errors.Is(err, model.ErrEngineLost) {
 		return fmt.Errorf("check stage %d: %w", order.Stage, err)
 	}

@@ -1,6 +1,7 @@
 package worker_test
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"strings"
@@ -58,6 +59,13 @@ func (*links) Close()                           {}
 
 func TestAStageStartsOnlyIfMovedStateGivesTheSameResults(t *testing.T) {
 	recurrent := func(dst []byte, s *links, _ int) { dst[len(dst)-1] = s.values[len(s.values)-1] }
+	seeded := func() func(*links, *model.Step) byte { // two random seeds could agree in their one byte
+		numbers := map[uint64]byte{}
+		return func(s *links, _ *model.Step) byte {
+			numbers[s.sampling.Seed] = cmp.Or(numbers[s.sampling.Seed], byte(len(numbers)+1))
+			return numbers[s.sampling.Seed]
+		}
+	}
 	var calls byte
 	panics := func([]byte, *links, int) { panic("no export") }
 	for name, test := range map[string]struct {
@@ -79,8 +87,10 @@ func TestAStageStartsOnlyIfMovedStateGivesTheSameResults(t *testing.T) {
 		"reads the prompt's length": {
 			chain: chain{salt: func(_ *links, step *model.Step) byte { return byte(step.PromptLength) }}, want: "next turn",
 		},
+		"seeded":           {chain: chain{salt: seeded()}},
+		"seeded recurrent": {chain: chain{salt: seeded(), export: recurrent}, want: "after later positions"},
 		"reads the sampling": {
-			chain{salt: func(s *links, _ *model.Step) byte { return byte(s.sampling.Temperature) }},
+			chain{salt: func(s *links, _ *model.Step) byte { return byte(s.sampling.TopK) }},
 			func(s *model.Spec) { s.StateIgnoresSampling = true }, "other sampling",
 		},
 	} {
@@ -96,4 +106,29 @@ func TestAStageStartsOnlyIfMovedStateGivesTheSameResults(t *testing.T) {
 			}
 		}
 	}
+}
+
+// An engine that records its steps tells requests by their temperature, and generations by their seed.
+func TestTheCheckOfMovesLooksLikeNoRequestAndRepeatsNoStep(t *testing.T) {
+	seen := map[model.Sampling]bool{}
+	c := chain{spec: model.Spec{Stages: 2, ActivationBytes: 1, StateBytes: 1, MaxPositions: 99, Vocabulary: 256}}
+	noting := notingChain{c, func(sampling model.Sampling) {
+		if seen[sampling] || sampling.Temperature != 0 {
+			t.Errorf("a generation has %+v", sampling)
+		}
+		seen[sampling] = true
+	}}
+	if err := warmup.CheckMoves(noting, c.spec, 0); err != nil || len(seen) == 0 {
+		t.Errorf("after %d generations, %v", len(seen), err)
+	}
+}
+
+type notingChain struct {
+	chain
+	note func(model.Sampling)
+}
+
+func (n notingChain) NewState(sampling model.Sampling) model.State {
+	n.note(sampling)
+	return n.chain.NewState(sampling)
 }
