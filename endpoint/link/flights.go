@@ -123,8 +123,7 @@ func (s *Session) noteLanded(at, now clock.Time) {
 
 // networkWait is how long the flight that has landed waited in the network's queues, and not for a busy reader.
 func (s *Session) networkWait(now clock.Time) time.Duration {
-	const smoothing = 8 // one round trip is this part of the kernel's average
-	return min(now-s.flight.sentAt-s.queueing.quickestEver, smoothing*s.table.network.QueueWait(s.conn))
+	return min(now-s.flight.sentAt-s.queueing.quickestEver, kernelSmoothing*s.table.network.QueueWait(s.conn))
 }
 
 // slow reports whether some bytes have taken as long as on a thin cable.
