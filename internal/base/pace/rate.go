@@ -13,13 +13,16 @@ import (
 )
 
 const (
-	// The rate changes once in each interval.
+	// The rate is judged once in each interval.
 	interval = 50 * time.Millisecond
 	// Round trips may queue for between minTarget and maxTarget, which is well within a permit.
 	minTarget, maxTarget = 3 * time.Millisecond, 20 * time.Millisecond
 	// Single round trips often wait for a core. A queue counts only if more than three in four of them meet it.
 	quorum = 4
-	// MuchExposed is the cost of a crash beyond which only queues limit the rate.
+	// A round trip that meets no queue raises a rate that holds copies back by climb. That takes it from
+	// restingRate to 10 Gbit/s in 40 such trips. Four count in the time of one, so it cannot double unseen.
+	climb, climbsPerTrip = 1.125, 4
+	// MuchExposed is the cost of a crash from which copies go before other work.
 	MuchExposed = time.Second
 	// These are in bytes a second. A rate that is not used goes back to restingRate.
 	minRate, restingRate = 2 << 20, 8 << 20
@@ -42,13 +45,11 @@ const (
 // Rate is how fast a process moves state that no stream waits for. The processes of a machine see the
 // same queues, so they need not agree on anything. The zero value is ready.
 type Rate struct {
-	// Produced is the bytes a second that the engine could compute.
-	Produced float64
-
 	bytesPerSecond float64
 	freeAt         [lanes]clock.Time
 	observedAt     clock.Time
-	uncappedUntil  clock.Time
+	climbedAt      clock.Time
+	holdsBack      bool // some piece has had to wait, since climbedAt
 
 	// These are of the present interval.
 	since         clock.Time
@@ -59,35 +60,45 @@ type Rate struct {
 // BytesPerSecond is the present rate.
 func (r *Rate) BytesPerSecond() float64 { return max(cmp.Or(r.bytesPerSecond, restingRate), minRate) }
 
-// Observe takes how long one round trip of a copy has queued. exposed is the rebuild time that a crash
-// of either end would cause: the more of that a copy can save, the longer a queue it is worth.
+// Trip is what one round trip of a copy has shown.
+type Trip struct {
+	// Quickest is the path's round trip with no queue, and Queueing is how much longer this one took.
+	Quickest, Queueing time.Duration
+	// Exposed is the rebuild time that a crash of either end would cause. The more of that a copy
+	// can save, the longer a queue it is worth.
+	Exposed time.Duration
+}
+
+// Window is the bytes that must be on their way to keep up the rate, on a path with some round trip.
+// If the path turns slower, they are also the most that can queue on it.
+func (r *Rate) Window(quickest time.Duration) int { return r.BytesIn(2*quickest + minTarget) }
+
+// BytesIn is what the rate allows in some time.
+func (r *Rate) BytesIn(d time.Duration) int { return int(r.BytesPerSecond() * d.Seconds()) }
+
+// Observe takes one round trip.
 //
 // Copies that arrive together count once. At a low rate an interval has only one such batch, and
 // if that could halve the rate, a machine with a little jitter would never get off the floor.
 //
 // Several peers can fill a cable before an interval has ended, and a dropped packet costs a stream 200 ms.
 // So a queue beyond any target gets time to shrink at once. That neither marks the rate nor lowers its floor.
-func (r *Rate) Observe(queueing, exposed time.Duration, now clock.Time) {
-	if IsLong(queueing) && r.BytesPerSecond() > minRate {
-		shrunkAt := now + min(queueing-maxTarget, interval)
+func (r *Rate) Observe(trip Trip, now clock.Time) {
+	if IsLong(trip.Queueing) && r.BytesPerSecond() > minRate {
+		shrunkAt := now + min(trip.Queueing-maxTarget, interval)
 		r.freeAt[Sending], r.freeAt[Receiving] = max(r.freeAt[Sending], shrunkAt), max(r.freeAt[Receiving], shrunkAt)
 	}
-	r.Expose(exposed, now)
 	if now-r.observedAt < time.Millisecond {
 		return
 	}
 	r.observedAt = now
 	r.adjust(now)
 	r.samples++
-	if queueing > min(minTarget+exposed/64, maxTarget) {
+	if trip.Queueing > min(minTarget+trip.Exposed/64, maxTarget) {
 		r.late++
 	}
-}
-
-// Expose takes the wait that a crash would cause, for lack of the transfers that are still to be made.
-func (r *Rate) Expose(exposed time.Duration, now clock.Time) {
-	if exposed > MuchExposed {
-		r.uncappedUntil = now + 4*interval
+	if trip.Queueing <= minTarget && r.holdsBack && now-r.climbedAt >= trip.Quickest/climbsPerTrip {
+		r.bytesPerSecond, r.climbedAt, r.holdsBack = r.BytesPerSecond()*climb, now, false
 	}
 }
 
@@ -107,11 +118,6 @@ func (r *Rate) adjust(now clock.Time) {
 	default: // calm says nothing of a rate that was not used, so a burst has to earn its own
 		rate += (restingRate - rate) / 32
 	}
-	// Twice what the engine produces keeps up with a prompt and catches up as well, so more is worth no delay.
-	// But state that comes from the store, or whose standby was lost, is there all at once.
-	if now >= r.uncappedUntil {
-		rate = min(rate, 2*r.Produced)
-	}
 	r.bytesPerSecond, r.since, r.spent = rate, now, [lanes]int{}
 	if r.samples >= quorum || now-r.observedAt > time.Second { // saves bring no samples that would outvote old ones
 		r.samples, r.late = 0, 0
@@ -127,5 +133,6 @@ func (r *Rate) Spend(lane Lane, bytes int, least time.Duration, now clock.Time) 
 	r.adjust(now)
 	r.spent[lane] += bytes
 	rest := time.Duration(float64(bytes) / r.BytesPerSecond() * float64(time.Second))
-	r.freeAt[lane] = max(max(r.freeAt[lane], now-interval/4)+rest, now+least)
+	paidAt := max(r.freeAt[lane], now-interval/4) + rest
+	r.freeAt[lane], r.holdsBack = max(paidAt, now+least), r.holdsBack || paidAt > now+least
 }

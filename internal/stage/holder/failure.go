@@ -140,11 +140,10 @@ func (*canaryStep) finish(h *Holder, err error, now clock.Time) {
 	}
 }
 
-// watchEngine tells owners of a long call, and stops the holder if it is past hope. Until then its
+// watchJob tells owners of a long call, and stops the holder if it is past hope. Until then its
 // bindings stay here, or their steps would run twice. Time that the process was frozen does not count.
-func (h *Holder) watchEngine(now clock.Time) {
-	job := &h.job
-	if !h.running || h.engine.failure != nil {
+func (h *Holder) watchJob(job *Job, now clock.Time) {
+	if job.phase != jobRunning || h.engine.failure != nil {
 		return
 	}
 	if job.returned.Swap(false) {
@@ -153,24 +152,24 @@ func (h *Holder) watchEngine(now clock.Time) {
 	if gap := now - max(h.tickedAt, job.startedAt); gap > 2*watchEvery {
 		job.startedAt, job.returnedAt, job.untimed = job.startedAt+gap, job.returnedAt+gap, true
 	}
-	hung := now-max(job.startedAt, job.returnedAt) > h.longestJob()
+	hung := now-max(job.startedAt, job.returnedAt) > h.longestJob(job)
 	switch took := now - job.startedAt; {
 	case hung && job.Vetting():
 		h.engine.fail(fmt.Errorf("%w: %w", ErrBroken, ErrStuck))
-		h.announceEnd()
+		h.announceEnd(job)
 	case hung:
-		h.engine.fail(fmt.Errorf("%w of over %v", ErrStuck, h.longestJob()))
-		h.announceEnd()
+		h.engine.fail(fmt.Errorf("%w of over %v", ErrStuck, h.longestJob(job)))
+		h.announceEnd(job)
 	case took >= wire.LongCall:
-		h.announce(wire.Trusted)
+		h.announce(job, wire.Trusted)
 	case job.watched: // again, for a resume that has taken a binding over
-		h.announce(wire.Announced)
+		h.announce(job, wire.Announced)
 	}
 }
 
-func (h *Holder) longestJob() time.Duration {
+func (h *Holder) longestJob(job *Job) time.Duration {
 	longest := cmp.Or(h.config.Spec.LongestCall, model.MaxCall)
-	if h.job.vetting != nil {
+	if job.vetting != nil {
 		return min(2*longest, model.MaxCall)
 	}
 	return longest
@@ -178,7 +177,8 @@ func (h *Holder) longestJob() time.Duration {
 
 // overdue reports whether the engine's call has lasted much longer than it should.
 func (h *Holder) overdue(now clock.Time) bool {
-	return h.running && now-h.job.startedAt > wire.LongCall+h.job.expected
+	job := h.longestRunning()
+	return job != nil && now-job.startedAt > wire.LongCall+job.expected
 }
 
 // suspectIn reports whether a transfer from some position on is to be announced.
@@ -187,8 +187,8 @@ func (b *binding) suspectIn(position int) bool {
 }
 
 // announce tells owners that the job runs their transfers, and their steps of at least some level.
-func (h *Holder) announce(least wire.Level) {
-	job := &h.job
+func (h *Holder) announce(job *Job, least wire.Level) {
+	job.announced = true
 	named := func(i int) bool { return job.bindings[i].isolation.At(job.steps[i].Position) >= least }
 	count := len(job.transfers)
 	for i := range job.bindings {
@@ -207,17 +207,18 @@ func (h *Holder) announce(least wire.Level) {
 }
 
 // announceEnd tells owners how the job has ended. Of an engine that was killed, it knows no more than they do.
-func (h *Holder) announceEnd() {
+func (h *Holder) announceEnd(job *Job) {
 	switch failure := h.engine.failure; {
+	case failure == nil && !job.announced: // what owners have been told of its bindings is about the other job
 	case failure == nil || errors.Is(failure, ErrBroken):
-		for _, b := range h.job.bindings {
+		for _, b := range job.bindings {
 			h.tellCall(b, wire.InCall{})
 		}
-		for i := range h.job.transfers {
-			h.tellCall(h.job.transfers[i].binding(), wire.InCall{})
+		for i := range job.transfers {
+			h.tellCall(job.transfers[i].binding(), wire.InCall{})
 		}
 	case errors.Is(failure, model.ErrEngineCrashed) || errors.Is(failure, ErrStuck):
-		h.announce(wire.Trusted)
+		h.announce(job, wire.Trusted)
 		h.tellOwners(&wire.Crashed{}, nil)
 	}
 }

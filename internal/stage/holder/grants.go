@@ -9,8 +9,8 @@ import (
 )
 
 // This file bounds the copies on their way to a holder. They travel between peers of one stage, and
-// so never share a connection with tokens. Each link has a small window, which opens again only when
-// the receiver's scheduler says so.
+// so never share a connection with tokens. Each link has a window, which opens again only when
+// the receiver's scheduler says so. The window is small unless the rate of copies needs more.
 
 // copyWindow is the bytes of copies that a link has carried, and that have not been granted again.
 type copyWindow struct {
@@ -28,15 +28,31 @@ func (h *Holder) windowOf(s *link.Session) *copyWindow {
 // halfWindow is the bytes that are granted at once.
 func (h *Holder) halfWindow() int { return max(h.config.Window/4, 1) }
 
-// mayCopy reports whether a link's window is open. One piece may then overrun it.
-func (h *Holder) mayCopy(s *link.Session) bool {
-	return h.windowOf(s).sent < 2*h.halfWindow()
+// windowBytes is how much of copies may be on its way over a link.
+func (h *Holder) windowBytes(s *link.Session) int {
+	return h.scaled(2*h.halfWindow(), min(h.scheduler.CopyRate().Window(s.Quickest()), int(h.buffers()/2)))
 }
 
-// received counts a copy, wanted or not, and offers a grant once half of the window is used.
+// scaled returns a size that is wanted, or some least one. A Config.Window below the default makes all sizes smaller.
+func (h *Holder) scaled(least, wanted int) int {
+	return max(least, int(int64(wanted)*int64(min(h.config.Window, DefaultWindow))/DefaultWindow))
+}
+
+// mayCopy reports whether a link's window is open. One piece may then overrun it.
+func (h *Holder) mayCopy(s *link.Session) bool {
+	return h.windowOf(s).sent < h.windowBytes(s)
+}
+
+// timeTrip tells the rate of a link's latest round trip. One rate serves both ways, so the end with more to lose counts.
+func (h *Holder) timeTrip(s *link.Session, peerExposed time.Duration, now clock.Time) {
+	trip := pace.Trip{Quickest: s.Quickest(), Queueing: s.Queueing(), Exposed: max(peerExposed, h.reports.exposed)}
+	h.scheduler.CopyRate().Observe(trip, now)
+}
+
+// received counts a copy, wanted or not, and offers a grant once half of the smallest window is used.
 func (h *Holder) received(s *link.Session, bytes int, exposed time.Duration, now clock.Time) {
 	w, half := h.windowOf(s), h.halfWindow()
-	h.scheduler.Queued(s.Queueing(), max(exposed, h.reports.exposed), now) // one rate serves both ways
+	h.timeTrip(s, exposed, now)
 	if w.received < half && w.received+bytes >= half {
 		h.scheduler.QueueGrant(s, now)
 	}
@@ -56,7 +72,7 @@ func (h *Holder) receivedChunk(s *link.Session, bytes int, awaited bool, now clo
 }
 
 func (h *Holder) takeGrant(s *link.Session, bytes int, now clock.Time) {
-	h.scheduler.Queued(s.Queueing(), h.reports.exposed, now)
+	h.timeTrip(s, 0, now)
 	h.windowOf(s).sent -= bytes
 	h.offerCopiesOn(s)
 }

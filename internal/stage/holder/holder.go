@@ -39,6 +39,8 @@ type Config struct {
 	Spec   model.Spec
 	Stage  int
 	Limits model.Limits
+	// Overlaps is as in model.Overlapping.
+	Overlaps bool
 	// WarmUpPace and WarmUpCall are as in wire.Report.
 	WarmUpPace, WarmUpCall time.Duration
 	// Sample is nil if the engine gets no made-up input, and so is not checked.
@@ -128,8 +130,7 @@ type Holder struct {
 
 	scheduler Scheduler
 	costs     Costs
-	job       Job
-	running   bool
+	job, side Job  // see side.go
 	unflushed bool // Next has sent messages
 	unclosed  unclosed
 
@@ -341,7 +342,8 @@ func (h *Holder) Closed(s *link.Session, why link.Reason, now clock.Time) {
 // Tick does what has come due. Call it after every event, and at Deadline.
 func (h *Holder) Tick(now clock.Time) {
 	h.measureCPU(now)
-	h.watchEngine(now)
+	h.watchJob(&h.job, now)
+	h.watchJob(&h.side, now)
 	h.tickedAt = now
 	h.releaseDue(now)
 	h.congested.Retry(h.pump, (*binding).sent)
@@ -377,7 +379,7 @@ const checkEvery = 40 * time.Millisecond
 // Deadline is the latest time for the next Tick.
 func (h *Holder) Deadline() clock.Time {
 	deadline := min(h.delays.deadline(), h.reports.next, h.canaryAt(), h.checkDueAt(), h.store.Deadline(), h.scheduler.Deadline(h.tickedAt))
-	if h.running || len(h.cache.retired)+h.Remnants()+len(h.cache.heldUp)+len(h.fetching)+len(h.memory.waiting)+len(h.unheard)+len(h.cacheMove.received) > 0 || h.cacheMove.pending() {
+	if h.longestRunning() != nil || len(h.cache.retired)+h.Remnants()+len(h.cache.heldUp)+len(h.fetching)+len(h.memory.waiting)+len(h.unheard)+len(h.cacheMove.received) > 0 || h.cacheMove.pending() {
 		deadline = min(deadline, h.tickedAt+watchEvery)
 	}
 	return min(deadline, h.cache.idle.deadline(h.tickedAt))

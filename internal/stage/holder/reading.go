@@ -41,7 +41,11 @@ func (h *Holder) window(b *binding) int {
 	if b.role == wire.Copying {
 		// Its source exports for about a quarter of a call at a time. A holder of standbys alone has made no call yet.
 		exports := max(h.costs.Run.Of(0), h.config.WarmUpCall) / ByteTime
-		return max(max(4*h.config.Window, min(int(exports), int(h.buffers())))/h.copyBytes, 4)
+		bytes := max(4*h.config.Window, min(int(exports), int(h.buffers())))
+		if b.in.Link != nil { // credit is given by halves
+			bytes = max(bytes, 2*h.windowBytes(b.in.Link))
+		}
+		return max(bytes/h.copyBytes, 4)
 	}
 	window := h.leastWindow()
 	if twoCalls := 2 * h.sliceSize(); twoCalls > window { // the next arrives while one runs

@@ -158,9 +158,10 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Crowding = h.links.Crowding(now)
 	report.Extras, report.Longest = r.extras.Weight(h.config.Spec, h.config.Stage), r.longest
 	report.CPU, report.Owners = h.cpu.reading(), h.workingOwners()
-	if h.running {
-		report.Running, report.Expected = max(now-h.job.startedAt, 0), h.job.expected
-		if h.job.level >= wire.Apart { // a new engine has no estimate, and the patience that this earns is not for a suspect
+	job := h.longestRunning()
+	if job != nil {
+		report.Running, report.Expected = max(now-job.startedAt, 0), job.expected
+		if job.level >= wire.Apart { // a new engine has no estimate, and the patience that this earns is not for a suspect
 			report.Expected = max(report.Expected, 1)
 		}
 	}
@@ -169,7 +170,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	if o.live > 0 {
 		o.link.WillSend(now + o.reportEvery)
 	}
-	if o.bindings > 0 || len(h.bindings) > 0 || report.Results > 0 || h.draining && h.Remnants() > 0 || h.running || len(h.unheard) > 0 {
+	if o.bindings > 0 || len(h.bindings) > 0 || report.Results > 0 || h.draining && h.Remnants() > 0 || job != nil || len(h.unheard) > 0 {
 		h.reportBy(o, now+h.reportInterval(o))
 	} else {
 		r.idleAreDue = false

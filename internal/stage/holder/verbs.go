@@ -9,7 +9,7 @@ import (
 // This file is all that a scheduler can do. Each verb checks its own conditions, and adds nothing if
 // they do not hold. So a wrong call may cost time, and cannot make a step run twice or a token wrong.
 //
-// A job is open only during Fill, under a live lease. The verbs that add to it go by the time at
+// A job is open only during Fill or FillSide, under a live lease. The verbs that add to it go by the time at
 // which it was opened, and return how many positions they have added.
 
 // MaxTransferBytes is the most state in one message.
@@ -23,7 +23,7 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 	most = min(most, limits.Positions-job.positions)
 	level := b.isolation.At(b.log.Len())
 	alone := level >= wire.Alone
-	if work <= Import || most < 1 || len(job.steps) >= limits.Steps || alone && !job.Empty() {
+	if work <= Import || !job.open || most < 1 || len(job.steps) >= limits.Steps || alone && !job.Empty() {
 		h.Requeue(b)
 		return 0
 	}
@@ -53,24 +53,26 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 
 // AddImport adds about some positions to the job, of those that a binding has in the store.
 func (h *Holder) AddImport(b *Binding, most int) int {
-	before := h.job.transferred
+	job := h.filling()
+	before := job.transferred
 	if h.take(b, Import) {
-		h.startImport(b, h.transferSize(most), h.job.startedAt)
+		h.startImport(b, h.transferSize(most), job.startedAt)
 	}
-	return h.job.transferred - before
+	return job.transferred - before
 }
 
 // AddExport adds up to some positions of an export to the job. Those of a dropped binding have ended.
 func (h *Holder) AddExport(e Export, most int) int {
-	b, before := e.from, h.job.transferred
+	job := h.filling()
+	b, before := e.from, job.transferred
 	switch {
-	case !h.job.open:
+	case !job.open:
 	case e.feed != nil && !e.feed.exporting:
 		h.startCopy(b, e.feed, h.exportSize(h.transferSize(most)))
 	case e.feed == nil && b.saving != nil && !b.saving.running && b.saving.next < b.saving.end:
-		h.startSave(b, h.transferSize(most), h.job.startedAt)
+		h.startSave(b, h.transferSize(most), job.startedAt)
 	}
-	return h.job.transferred - before
+	return job.transferred - before
 }
 
 // Grant opens a link's window again, and returns by how many bytes. It needs no open job.
@@ -84,9 +86,9 @@ func (h *Holder) Grant(s *link.Session) (bytes int) {
 
 // Requeue hands an offer back, so that the binding is offered again with the work that it has now.
 func (h *Holder) Requeue(b *Binding) {
-	if h.job.open && b.offered {
+	if job := h.filling(); job.open && b.offered {
 		b.queued, b.offered, b.putOff = false, false, false
-		h.schedule(b, h.job.startedAt)
+		h.schedule(b, job.startedAt)
 	}
 }
 
@@ -102,13 +104,14 @@ func (h *Holder) ReportSoon(now clock.Time) {
 // take ends a binding's offer, and reports whether some work of it may enter the job. A binding is not
 // offered again while it is in a job, or while it waits for something.
 func (h *Holder) take(b *binding, work Work) bool {
-	if !h.job.open || !b.offered || work != h.workOf(b) {
+	job := h.filling()
+	if !job.open || !b.offered || work != h.workOf(b) {
 		h.Requeue(b)
 		return false
 	}
 	b.offered, b.putOff = false, false
-	if b.needs() > b.room && !h.claim(b, b.needs(), h.job.startedAt) {
-		h.awaitMemory(b, h.job.startedAt)
+	if b.needs() > b.room && !h.claim(b, b.needs(), job.startedAt) {
+		h.awaitMemory(b, job.startedAt)
 		return false
 	}
 	return true
