@@ -46,6 +46,7 @@ type device struct {
 	callCost, exportCost, importCost time.Duration // of each, whatever its size
 	exportPace                       time.Duration // of each position
 	limits                           model.Limits
+	overlaps                         bool // see model.Overlapping
 }
 
 // usage is what one job has asked of the engine.
@@ -334,7 +335,9 @@ func (e *engine) elapsed() (busy, idle time.Duration) {
 }
 
 func (s *state) Export(dst []byte, from, count int) {
-	if s.spoilt {
+	if p := s.engine.process; s.spoilt && p.overlapped() {
+		panic(errInjected) // the call that spoilt it has yet to return
+	} else if s.spoilt {
 		s.engine.process.world.problem("%v exported a state that a failed call has spoilt", s.engine.process)
 	}
 	size := len(dst) / count
