@@ -7,6 +7,7 @@ package pace
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"fernhollow.example/baton/internal/sys/clock"
@@ -22,10 +23,13 @@ const (
 	// A round trip that meets no queue raises a rate that holds copies back by climb. That takes it from
 	// restingRate to 10 Gbit/s in 40 such trips. Four count in the time of one, so it cannot double unseen.
 	climb, climbsPerTrip = 1.125, 4
+	// A rate that a queue has halved is near what the path carries. For fullMemory it grows only by the interval.
+	fullMemory = 500 * time.Millisecond
 	// MuchExposed is the cost of a crash from which copies go before other work.
 	MuchExposed = time.Second
-	// These are in bytes a second. A rate that is not used goes back to restingRate.
+	// These are in bytes a second. A rate that is not used goes back to restingRate, most of the way in restTime.
 	minRate, restingRate = 2 << 20, 8 << 20
+	restTime             = 32 * interval
 )
 
 // IsLong reports whether a round trip has queued for longer than any copy is worth.
@@ -48,8 +52,8 @@ type Rate struct {
 	bytesPerSecond float64
 	freeAt         [lanes]clock.Time
 	observedAt     clock.Time
-	climbedAt      clock.Time
-	holdsBack      bool // some piece has had to wait, since climbedAt
+	climbsAt       clock.Time // the earliest for the next climb
+	holdsBack      bool       // some piece has had to wait since the last
 
 	// These are of the present interval.
 	since         clock.Time
@@ -68,10 +72,6 @@ type Trip struct {
 	// can save, the longer a queue it is worth.
 	Exposed time.Duration
 }
-
-// Window is the bytes that must be on their way to keep up the rate, on a path with some round trip.
-// If the path turns slower, they are also the most that can queue on it.
-func (r *Rate) Window(quickest time.Duration) int { return r.BytesIn(2*quickest + minTarget) }
 
 // BytesIn is what the rate allows in some time.
 func (r *Rate) BytesIn(d time.Duration) int { return int(r.BytesPerSecond() * d.Seconds()) }
@@ -97,8 +97,8 @@ func (r *Rate) Observe(trip Trip, now clock.Time) {
 	if trip.Queueing > min(minTarget+trip.Exposed/64, maxTarget) {
 		r.late++
 	}
-	if trip.Queueing <= minTarget && r.holdsBack && now-r.climbedAt >= trip.Quickest/climbsPerTrip {
-		r.bytesPerSecond, r.climbedAt, r.holdsBack = r.BytesPerSecond()*climb, now, false
+	if trip.Queueing <= minTarget && r.holdsBack && now >= r.climbsAt {
+		r.bytesPerSecond, r.climbsAt, r.holdsBack = r.BytesPerSecond()*climb, now+trip.Quickest/climbsPerTrip, false
 	}
 }
 
@@ -111,12 +111,12 @@ func (r *Rate) adjust(now clock.Time) {
 	used := float64(max(r.spent[Sending], r.spent[Receiving], r.spent[Loading])) / elapsed.Seconds()
 	switch {
 	case r.samples >= quorum && r.late*quorum > r.samples*(quorum-1):
-		rate /= 2
+		rate, r.climbsAt = rate/2, now+fullMemory
 	case r.samples > 0 && r.late == r.samples: // too few to tell
 	case used > rate*3/4:
 		rate *= 1.1
 	default: // calm says nothing of a rate that was not used, so a burst has to earn its own
-		rate += (restingRate - rate) / 32
+		rate = restingRate + (rate-restingRate)*math.Exp(-float64(elapsed)/float64(restTime))
 	}
 	r.bytesPerSecond, r.since, r.spent = rate, now, [lanes]int{}
 	if r.samples >= quorum || now-r.observedAt > time.Second { // saves bring no samples that would outvote old ones

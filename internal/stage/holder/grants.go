@@ -6,15 +6,17 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/pace"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // This file bounds the copies on their way to a holder. They travel between peers of one stage, and
 // so never share a connection with tokens. Each link has a window, which opens again only when
-// the receiver's scheduler says so. The window is small unless the rate of copies needs more.
+// the receiver's scheduler says so. The window is small until the link has earned more: see pace.Window.
 
 // copyWindow is the bytes of copies that a link has carried, and that have not been granted again.
 type copyWindow struct {
 	sent, received int
+	earned         pace.Window
 	waiting        []Export // for the link to take more
 }
 
@@ -30,7 +32,12 @@ func (h *Holder) halfWindow() int { return max(h.config.Window/4, 1) }
 
 // windowBytes is how much of copies may be on its way over a link.
 func (h *Holder) windowBytes(s *link.Session) int {
-	return h.scaled(2*h.halfWindow(), min(h.scheduler.CopyRate().Window(s.Quickest()), int(h.buffers()/2)))
+	return max(2*h.halfWindow(), min(h.windowOf(s).earned.Bytes(s.Quickest(), h.tickedAt), int(h.buffers()/2)))
+}
+
+// grantBytes is the most in one grant. After a larger one the rate would keep the sender waiting for long.
+func (h *Holder) grantBytes() int {
+	return h.scaled(2*h.halfWindow(), h.scheduler.CopyRate().BytesIn(pace.Span(0)))
 }
 
 // scaled returns a size that is wanted, or some least one. A Config.Window below the default makes all sizes smaller.
@@ -67,13 +74,20 @@ func (h *Holder) receivedChunk(s *link.Session, bytes int, awaited bool, now clo
 	}
 	w := h.windowOf(s)
 	if w.received += bytes; w.received >= h.halfWindow() {
-		h.Grant(s)
+		h.sendGrant(s, w.received)
 	}
+}
+
+func (h *Holder) sendGrant(s *link.Session, bytes int) {
+	h.windowOf(s).received -= bytes
+	h.coder.Send(s, &wire.Grant{Bytes: bytes})
 }
 
 func (h *Holder) takeGrant(s *link.Session, bytes int, now clock.Time) {
 	h.timeTrip(s, 0, now)
-	h.windowOf(s).sent -= bytes
+	w := h.windowOf(s)
+	w.sent -= bytes
+	w.earned.Confirm(bytes, s.Quickest(), now)
 	h.offerCopiesOn(s)
 }
 

@@ -3,6 +3,7 @@ package holder
 import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/base/pace"
 	"fernhollow.example/baton/internal/base/prefetch"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -43,7 +44,8 @@ func (h *Holder) window(b *binding) int {
 		exports := max(h.costs.Run.Of(0), h.config.WarmUpCall) / ByteTime
 		bytes := max(4*h.config.Window, min(int(exports), int(h.buffers())))
 		if b.in.Link != nil { // credit is given by halves
-			bytes = max(bytes, 2*h.windowBytes(b.in.Link))
+			onTheirWay := h.scheduler.CopyRate().BytesIn(pace.Span(b.in.Link.Quickest()))
+			bytes = h.scaled(bytes, min(2*onTheirWay, int(h.buffers())))
 		}
 		return max(bytes/h.copyBytes, 4)
 	}

@@ -76,10 +76,14 @@ func (h *Holder) AddExport(e Export, most int) int {
 }
 
 // Grant opens a link's window again, and returns by how many bytes. It needs no open job.
-func (h *Holder) Grant(s *link.Session) (bytes int) {
-	if w := h.copyWindows[s]; w != nil {
-		bytes, w.received = w.received, 0
-		h.coder.Send(s, &wire.Grant{Bytes: bytes})
+func (h *Holder) Grant(s *link.Session, now clock.Time) (bytes int) {
+	w := h.copyWindows[s]
+	if w == nil {
+		return 0
+	}
+	bytes = min(w.received, max(h.grantBytes(), h.PieceBytes(h.costs.Export)))
+	if h.sendGrant(s, bytes); w.received >= h.halfWindow() {
+		h.scheduler.QueueGrant(s, now)
 	}
 	return bytes
 }

@@ -95,7 +95,7 @@ func (g *background) grantWait(now clock.Time) time.Duration {
 func (s *scheduler) Tick(now clock.Time) {
 	s.unpause(now)
 	for s.grantAt() <= now {
-		s.rate.Spend(pace.Receiving, s.holder.Grant(s.grants.Pop().link), 0, now)
+		s.rate.Spend(pace.Receiving, s.holder.Grant(s.grants.Pop().link, now), 0, now)
 	}
 	for s.pieceAt() <= now {
 		s.rate.Spend(pace.Sending, s.holder.SendPiece(now), 0, now)
