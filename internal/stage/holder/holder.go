@@ -74,6 +74,9 @@ type Stats struct {
 	HeldBytes, DiskBytes int64
 	// KeptBytes is the finished turns, wherever they are.
 	KeptBytes int64
+	// UncopiedBytes is the state of running generations that no standby has been sent. SecondUncopiedBytes is
+	// what no second one has, of the generations that would take over MaxExposed to rebuild.
+	UncopiedBytes, SecondUncopiedBytes int64
 	// Steps, Rebuilt, Copied, Reused and Fenced count positions.
 	Steps, Rebuilt, Copied, Reused, Fenced uint64
 	Batches, Declined, Diverged            uint64
@@ -206,6 +209,7 @@ func (h *Holder) Stats() Stats {
 	load := h.scheduler.Report(true, h.tickedAt)
 	stats.Backlog, stats.Lag, stats.Waiting = load.Backlog, load.Lag, len(h.memory.waiting)
 	stats.HeldBytes, stats.DiskBytes, stats.KeptBytes = h.store.Memory(), h.store.OnDisk(), h.store.Kept()
+	stats.UncopiedBytes, stats.SecondUncopiedBytes = h.uncopiedBytes()
 	for _, list := range [][]remnant{h.remnants.cut, h.remnants.finished} {
 		for _, r := range list {
 			stats.HeldBytes += r.claimed

@@ -58,7 +58,6 @@ func (s *randomScheduler) Fill(now clock.Time) (expected time.Duration) {
 func (s *randomScheduler) FillSide(now clock.Time) (expected time.Duration) {
 	if w := s.world; w.randomJobs > 0 && w.chance(w.randomJobs) {
 		s.callVerbs(now)
-		return 0
 	}
 	return s.Scheduler.FillSide(now)
 }

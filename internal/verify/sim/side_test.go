@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/stage/holder"
+)
+
+// The mechanisms that move copies at the network's rate, and beside an engine's calls.
+
+func overlapping(s *setup) { s.device.overlaps = true }
+
+// farDevice has one stage with calls of 100 ms, and a round trip of about 3 ms.
+func farDevice(s *setup) {
+	largeModel(s)
+	s.stages, s.stateBytes, s.cost, s.latency, s.keepTurns = 1, 8<<10, time.Microsecond, 1500*time.Microsecond, 0
+}
+
+// timeToProtect kills the holder of a stream with 130 MB of state. It returns how long its heir then had state with
+// no copy, and the longest wait for a token meanwhile.
+func timeToProtect(t *testing.T, change ...func(*setup)) (took, gap time.Duration) {
+	t.Helper()
+	s := newScript(t, append(change, replicas(3), farDevice, standbys)...)
+	c := s.request(16_000, 100)
+	s.awaitTokens(c, 20)
+	first := s.at(c, 0)
+	s.kill(first)
+	s.awaitTokens(c, 1)
+	heir, began := s.at(c, 0), s.now
+	s.expect(heir.holder.Stats().UncopiedBytes > 100<<20, "the heir's gauge shows %d bytes with no copy", heir.holder.Stats().UncopiedBytes)
+	for heir.holder.Stats().UncopiedBytes > 10<<20 {
+		before := s.now
+		s.awaitTokens(c, 1)
+		gap = max(gap, s.now-before)
+	}
+	took = s.now - began
+	measured(t, "the copy took %v, and a token waited for up to %v", took, gap)
+	s.finish()
+	return took, gap
+}
+
+func TestACopyIsRemadeBesideTheCallsAtTheNetworksRate(t *testing.T) {
+	t.Parallel()
+	if took, gap := timeToProtect(t, overlapping); took > 700*time.Millisecond || gap > 110*time.Millisecond {
+		t.Error("want at most 700 ms, and 110 ms")
+	}
+}
+
+func TestACopyIsRemadeBetweenTheCallsOfAnEngineThatCannotOverlap(t *testing.T) {
+	t.Parallel()
+	if took, gap := timeToProtect(t); took > 2*time.Second || gap > 140*time.Millisecond {
+		t.Error("want at most 2 s, and 140 ms")
+	}
+}
+
+func TestTheGaugeShowsAMissingSecondCopy(t *testing.T) {
+	s := costly(t, replicas(3))
+	c := s.request(4000, 400)
+	s.awaitTokens(c, 1)
+	stats := func() holder.Stats { return s.at(c, 1).holder.Stats() }
+	const much = 4 << 20
+	s.expect(stats().UncopiedBytes < much && stats().SecondUncopiedBytes > much, "at the first token, got %+v", stats())
+	s.await("the second copy", func() bool { return stats().SecondUncopiedBytes < much })
+	s.expect(len(c.stream.generation.Copies(1)) == 2, "the gauge has fallen with no second copy")
+	s.finish()
+}
+
+// The export fails while the step after it is in the engine.
+func TestAnExportThatFailsBesideACallRedoesNoStep(t *testing.T) {
+	for _, position := range []int{100, 210} {
+		s := newScript(t, standbys, overlapping, func(s *setup) { s.stages, s.stepDelay, s.device.callCost = 1, 0, 20*time.Millisecond })
+		c := s.request(200, 100)
+		bad := s.poison(c, 0, position, panics)
+		bad.task = exporting
+		s.awaitClients()
+		s.expect(bad.strikes > 0, "no export failed")
+		s.expectEachStepOnce(c)
+	}
+}
+
+func TestAStageWhoseExportHangsBesideItsCallsStops(t *testing.T) {
+	s := newScript(t, standbys, overlapping, func(s *setup) { s.longestCall = 2 * time.Second })
+	c := s.request(200, 400)
+	s.poison(c, 1, 100, hangs).task = exporting
+	s.await("a hung export", func() bool { return slices.ContainsFunc(s.processes, (*process).hung) })
+	stuck := s.processes[slices.IndexFunc(s.processes, (*process).hung)]
+	s.expect(s.runUntil(3*time.Second, func() bool { return stuck.dead }), "the stage still runs")
+}
