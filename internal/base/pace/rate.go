@@ -71,6 +71,9 @@ type Trip struct {
 	// Exposed is the rebuild time that a crash of either end would cause. The more of that a copy
 	// can save, the longer a queue it is worth.
 	Exposed time.Duration
+	// Crowded says that the machine has no core to spare. The kernel runs a process that wakes ahead of
+	// those that compute, so its round trips show little of that. It counts as a short queue.
+	Crowded bool
 }
 
 // BytesIn is what the rate allows in some time.
@@ -84,6 +87,9 @@ func (r *Rate) BytesIn(d time.Duration) int { return int(r.BytesPerSecond() * d.
 // Several peers can fill a cable before an interval has ended, and a dropped packet costs a stream 200 ms.
 // So a queue beyond any target gets time to shrink at once. That neither marks the rate nor lowers its floor.
 func (r *Rate) Observe(trip Trip, now clock.Time) {
+	if trip.Crowded {
+		trip.Queueing += minTarget + time.Millisecond
+	}
 	if IsLong(trip.Queueing) && r.BytesPerSecond() > minRate {
 		shrunkAt := now + min(trip.Queueing-maxTarget, interval)
 		r.freeAt[Sending], r.freeAt[Receiving] = max(r.freeAt[Sending], shrunkAt), max(r.freeAt[Receiving], shrunkAt)

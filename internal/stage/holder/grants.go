@@ -13,6 +13,9 @@ import (
 // so never share a connection with tokens. Each link has a window, which opens again only when
 // the receiver's scheduler says so. The window is small until the link has earned more: see pace.Window.
 
+// crowdedShare is how much of the time a process waits for a core, if its copies would take one from other work.
+const crowdedShare = 0.25
+
 // copyWindow is the bytes of copies that a link has carried, and that have not been granted again.
 type copyWindow struct {
 	sent, received int
@@ -53,6 +56,7 @@ func (h *Holder) mayCopy(s *link.Session) bool {
 // timeTrip tells the rate of a link's latest round trip. One rate serves both ways, so the end with more to lose counts.
 func (h *Holder) timeTrip(s *link.Session, peerExposed time.Duration, now clock.Time) {
 	trip := pace.Trip{Quickest: s.Quickest(), Queueing: s.Queueing(), Exposed: max(peerExposed, h.reports.exposed)}
+	trip.Crowded = h.cpu.samples[0].Waited > crowdedShare
 	h.scheduler.CopyRate().Observe(trip, now)
 }
 

@@ -78,7 +78,7 @@ func storedOnce(t *testing.T, change func(*setup)) (s *script, first *client, ho
 
 func TestAFirstTokenWaitsForAsLongAsItsStandbyAdvances(t *testing.T) {
 	s, first, holder := storedOnce(t, func(s *setup) { s.stateBytes = 8192 })
-	holder.engine.exportCost = 180 * time.Millisecond
+	holder.engine.exportPace = 35 * time.Second / longHistory
 	next, began := s.ask(first, 50), s.now
 	s.awaitTokens(next, 1)
 	s.expect(s.now-began > 30*time.Second, "the copy took only %v", s.now-began)
