@@ -11,9 +11,7 @@ import (
 // knownSeeds are the expected failures among the seeds of `make sim`, each with words of the only failure that it may have.
 // A change to the protocol changes what a seed does, so take out one that then passes.
 var knownSeeds = map[uint64]string{
-	6925:  "had computed under epoch",
-	17641: "still keeps a stream's results",
-	17880: "still keeps a stream's results",
+	6925: "had computed under epoch",
 }
 
 // failureOf runs a known seed, and returns its expected failure.
@@ -37,11 +35,4 @@ func failureOf(t *testing.T, seed uint64) (expected error) {
 func TestKnownASeedHasAGuestDeliverAResultOfItsOldEpoch(t *testing.T) {
 	t.Parallel()
 	known.Fails(t, "guest-delivers-old-epochs-result", failureOf(t, 6925))
-}
-
-// Results that are handed on wait for 3 s on a cut link.
-func TestKnownResultsThatArriveLateStayLonger(t *testing.T) {
-	t.Parallel()
-	known.Fails(t, "late-results-stay-longer", failureOf(t, 17641))
-	known.Fails(t, "late-results-stay-longer", failureOf(t, 17880))
 }

@@ -72,13 +72,13 @@ func storedOnce(t *testing.T, change func(*setup)) (s *script, first *client, ho
 	s.awaitClients()
 	s.runFor(20 * time.Second)
 	s.startStage(1, 0, "", false)
-	s.runFor(time.Second)
+	s.runFor(100 * time.Millisecond) // long enough to meet it, and too short to copy the turn
 	return s, first, holder
 }
 
 func TestAFirstTokenWaitsForAsLongAsItsStandbyAdvances(t *testing.T) {
 	s, first, holder := storedOnce(t, func(s *setup) { s.stateBytes = 8192 })
-	holder.engine.exportPace = 35 * time.Second / longHistory
+	holder.engine.exportCost = 180 * time.Millisecond
 	next, began := s.ask(first, 50), s.now
 	s.awaitTokens(next, 1)
 	s.expect(s.now-began > 30*time.Second, "the copy took only %v", s.now-began)
