@@ -75,6 +75,7 @@ func TestAnExportThatFailsBesideACallRedoesNoStep(t *testing.T) {
 		bad := s.poison(c, 0, position, panics)
 		bad.task = exporting
 		s.awaitClients()
+		measured(t, "%d exports failed, and the client got %d tokens", bad.strikes, len(c.request.Seen))
 		s.expect(bad.strikes > 0, "no export failed")
 		s.expectEachStepOnce(c)
 	}
