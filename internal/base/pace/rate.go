@@ -21,8 +21,8 @@ const (
 	// Single round trips often wait for a core. A queue counts only if more than three in four of them meet it.
 	quorum = 4
 	// A round trip that meets no queue raises a rate that holds copies back by climb. That takes it from
-	// restingRate to 10 Gbit/s in 40 such trips. Four count in the time of one, so it cannot double unseen.
-	climb, climbsPerTrip = 1.125, 4
+	// restingRate to 10 Gbit/s in 22 such trips. Two count in the time of one, so it cannot double unseen.
+	climb, climbsPerTrip = 1.25, 2
 	// A rate that a queue has halved is near what the path carries. For fullMemory it grows only by the interval.
 	fullMemory = 500 * time.Millisecond
 	// MuchExposed is the cost of a crash from which copies go before other work.

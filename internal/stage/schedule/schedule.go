@@ -85,6 +85,7 @@ func New(h *holder.Holder) holder.Scheduler {
 	c := h.Config()
 	return &scheduler{
 		holder: h, spec: c.Spec, stage: c.Stage, limits: c.Limits, overlaps: c.Overlaps, lag: pace.Standing{Period: 250 * time.Millisecond},
+		run:       costModel{firstSize: firstSize(&c)},
 		stepBytes: max(c.Spec.InBytes(c.Stage), c.Spec.OutBytes(c.Stage)), copyBytes: wire.CopyBytes(c.Spec, c.Stage),
 	}
 }

@@ -20,6 +20,9 @@ func (s *scheduler) sideAt() clock.Time {
 func (s *scheduler) HasSideWork(now clock.Time) bool { return s.sideAt() <= now }
 
 func (s *scheduler) FillSide(clock.Time) (expected time.Duration) {
+	if s.sizes.batch == 0 {
+		s.resize()
+	}
 	s.fillBackground(&s.side)
 	return s.expectedOfTransfers(&s.side)
 }

@@ -116,6 +116,9 @@ func (s *scheduler) QueueExport(e holder.Export) {
 	if v.LacksPrompt && s.sizes.mixed { // the lag is what one call rebuilds, which is then much of a prompt
 		v.Lag = 0
 	}
+	if s.overlaps { // a lag saves only the engine's time for exports
+		v.Lag = min(v.Lag, piece)
+	}
 	if v.CatchUp { // so that what is left for the handover fits one export
 		v.Lag = min(v.Lag, piece/2)
 	}
