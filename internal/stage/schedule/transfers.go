@@ -238,7 +238,7 @@ func (s *scheduler) addImport(job *job, b *holder.Binding, putOff bool) {
 // transferLimit is the most positions in one export or import.
 func (s *scheduler) transferLimit(cost *costModel, paced bool) int {
 	betweenCalls := 0
-	if s.sizes.mixed && !(paced && s.overlaps) { // otherwise calls are short, and the next chance comes soon
+	if beside := paced && s.overlaps; s.sizes.mixed && !beside { // otherwise the next chance comes soon
 		betweenCalls = int(s.run.call() / 4 / holder.ByteTime)
 	}
 	if paced {
