@@ -152,7 +152,7 @@ type policyMutant struct {
 	patches    []patch
 }
 
-var policyMutants = slices.Concat(notesMutants, cellsMutants, juryMutants, sizesMutants, healthMutants, memoryMutants, tiersMutants, copiesMutants, placementMutants, blameMutants, redoMutants, checksMutants)
+var policyMutants = slices.Concat(lockMutants, notesMutants, cellsMutants, juryMutants, sizesMutants, healthMutants, memoryMutants, tiersMutants, copiesMutants, placementMutants, blameMutants, redoMutants, checksMutants)
 
 var figures = regexp.MustCompile(`measured: .*`)
 
