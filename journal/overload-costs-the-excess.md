@@ -15,3 +15,26 @@
 **The intake swung.** A log of each period showed why. A wait of 53 to 71 ms, against a limit of 50, halved it four times running. It then grew by a sixteenth each period, for 2.5 s, on a mostly idle core. It also kept growing while a line was forming. Now it falls with the size of the wait, holds while the wait is near the limit, and grows by a quarter when there is none. A line of new requests counts sooner once some are being refused.
 
 Gentler halving alone had been tried before, and had not helped.
+
+## At the proxy
+
+A proxy sent every request to a gateway, even while all their pulses said that they were full. Refusing on the pulses alone would be wrong: a full gateway still takes a key that has had less than its share, and a higher tier. So the proxy keeps a count for each key, model and tier. While no gateway is ready, it lets gateways refuse one request for each that they accept, and 20 a second more, and repeats their answer for the rest. In a test, a gateway got under 50 of 1,000 requests.
+
+That would have hidden the demand from the signal for scaling, so the next request that is sent says how many were refused. Retries of one request then count as new demand, as they do for any request that is refused unread.
+
+**A proxy's only key got 4,444 places** of 20,000 descriptors. A request was given four, and a key eight ninths of the requests. It now gets two, and a key that is alone all but a sixty-fourth: 8,881. One descriptor would do while connections are shared. That lost, by argument, since a resume may have to go where they are not, just when a gateway has been lost.
+
+## Repairs after a mass restart
+
+In `cold-restart`, every stage is killed under load. New prompts were admitted while streams waited, because most rebuilds wait for an earlier stage's, and so count in no stage's queue. These are four seeds in the simulator.
+
+| Rule | Worst extra wait, s | Slowest 1% of first tokens, s |
+| --- | --- | --- |
+| None | 12.8; 14.2; 13.4; 14.2 | 8.5; 8.9; 5.4; 6.8 |
+| Refuse while a quarter of a gateway's streams have waited a second for rebuilds | 13.7; 13.9; 13.6; 13.3 | 4.1; 2.7; 1.6; 3.1 |
+| **And go on until a twentieth do** (chosen) | 13.2; 13.2; 13.3; 13.0 | 0; 1.7; 0.2; 0.1 |
+| Refuse while any stream has waited a second | 12.5; 12.7; 12.8; 13.2 | None accepted |
+
+The last would let one hung engine close a gateway. A limit on each stage's own rebuilds was tried on one seed, and let nearly as many prompts in as before.
+
+The guess was that new prompts took a third of the time. They took about 6%. The stages rebuild at their limit for the first seconds, and then share their cores with the streams that have gone on, and with those streams' new copies.

@@ -7,12 +7,14 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
+	"strconv"
 	"time"
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/base/ticket"
 	"fernhollow.example/baton/internal/http/connlimit"
 	"fernhollow.example/baton/internal/http/responses"
+	"fernhollow.example/baton/internal/http/resume"
 	"fernhollow.example/baton/model"
 )
 
@@ -52,6 +54,7 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 	if r.Header.Get(cursorHeader) != "" && s.onResume != nil {
 		s.onResume()
 	}
+	s.countRefusedByProxy(r, account)
 	switch answered, err := s.relay(w, r, account); {
 	case err != nil:
 		return s.turnAway(r, account, err)
@@ -230,6 +233,16 @@ func (s *Server) turnAway(r *http.Request, account *account, err error) error {
 		s.logger.Log(r.Context(), level, "a request was not accepted", "request_id", requestID(r), "key", account.name, "status", answer.status, "error", err)
 	}
 	return answer
+}
+
+// countRefusedByProxy counts what a proxy has refused in this gateway's stead.
+func (s *Server) countRefusedByProxy(r *http.Request, account *account) {
+	if text := r.Header.Get(resume.RefusedHeader); text != "" {
+		count, _ := strconv.Atoi(text) // nonsense counts as none
+		for range min(count, resume.MaxRefused) {
+			s.countRefusal(account, true)
+		}
+	}
 }
 
 // countRefusal takes whether it was for load, and the gateway has not seen the request.

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"fernhollow.example/baton/internal/http/resume"
 )
 
 // starvable returns a server that reads no new request while it is starved, and a count of those that net/http has seen.
@@ -50,6 +52,15 @@ func TestARegularsRefusalNeedsNoServerAndLooksTheSame(t *testing.T) {
 	starved.Store(true)
 	wantSame(t, f.SetKeys([]Key{{Secret: "two"}}), nil)
 	wantSame(t, exchange(request)[0], any(http.StatusUnauthorized))
+}
+
+func TestWhatAProxyHasRefusedCountsAtTheGateway(t *testing.T) {
+	t.Parallel()
+	f := newCluster(t).start(1).front()
+	for _, count := range []string{"7", "-3", "many", "99999"} {
+		wantSame(t, f.post(ask(`"max_tokens":1`), resume.RefusedHeader, count).StatusCode, http.StatusOK)
+	}
+	wantSame(t, f.Stats().Keys[0].Refused, uint64(7+resume.MaxRefused))
 }
 
 func TestOnlyAWholeNewRequestIsRefusedAtOnce(t *testing.T) {

@@ -78,6 +78,25 @@ func TestOneKeyCannotHoldEveryPlace(t *testing.T) {
 	}
 }
 
+func TestAnOnlyKeyMayHoldNearlyEveryPlace(t *testing.T) {
+	requests, connections := limitsFor(20_000)
+	if requests < 9000 || connections <= requests || requests+connections > 19_500 {
+		t.Errorf("20,000 descriptors give %d requests and %d connections", requests, connections)
+	}
+	server, _ := start(t, "http://127.0.0.1:1")
+	server.places.Resize(int64(requests))
+	takeAll := func(key string) (taken int) {
+		r := &http.Request{Header: http.Header{"Authorization": {"Bearer " + key}}}
+		for _, err := server.admit(r); err == nil; _, err = server.admit(r) {
+			taken++
+		}
+		return taken
+	}
+	if only, late := takeAll("only"), takeAll("late"); only < requests*98/100 || late < 100 {
+		t.Errorf("of %d places, the only key got %d, and one that came after it %d", requests, only, late)
+	}
+}
+
 func TestFindingAConversationKeepsNoTreeOfTheMessage(t *testing.T) {
 	messages := []byte(`[{"role":"user","content":[` + strings.Repeat(`{"":0},`, 200_000) + `{}]}]`)
 	var before, after runtime.MemStats

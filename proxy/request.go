@@ -69,6 +69,7 @@ func parseCompletion(r resume.Request, earlier *prompts) (*completion, bool) {
 	_ = json.Unmarshal(members["service_tier"], &tier) // the gateway judges it
 	c.newBatchWork = tier == "flex" && r.Header.Get(resume.CursorHeader) == ""
 	c.Route = resume.Route{Model: modelIn(members), Conversation: conversationOf(r.Header, members, earlier.conversation)}
+	c.Tier = tier
 	c.Body = jsonobject.Append(make([]byte, 0, len(r.Body)+64), members)
 	return c, true
 }

@@ -30,9 +30,10 @@ import (
 )
 
 const (
-	maxRequests   = 20_000
-	headerTimeout = 5 * time.Second
-	idleTimeout   = keepalive.IdleTimeout
+	maxRequests    = 20_000
+	ownDescriptors = 128
+	headerTimeout  = 5 * time.Second
+	idleTimeout    = keepalive.IdleTimeout
 	// probeTimeout is how long /ready asks the gateways, when no pulse says that one is ready.
 	probeTimeout = 500 * time.Millisecond
 	// lastWords is how long clients get to read that a drain has cut them off.
@@ -87,8 +88,9 @@ func NewServer(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{gateways: gateways, via: "1.1 baton-" + rand.Text() + keepsDetails, limit: requestLimit()}
-	s.access.gateways, s.keys.gateways, s.connections = gateways, gateways, connlimit.New(int(2*s.limit), logger)
+	requests, connections := limitsFor(connlimit.Descriptors())
+	s := &Server{gateways: gateways, via: "1.1 baton-" + rand.Text() + keepsDetails, limit: int64(requests)}
+	s.access.gateways, s.keys.gateways, s.connections = gateways, gateways, connlimit.New(connections, logger)
 	s.shares, s.logger = config.Shares, logger
 	s.parsing, s.plainGap = newParsing(), keepalive.PlainGap
 	s.places, s.bodies = shares.New[keyDigest](s.limit), shares.New[keyDigest](bodyBudget)
@@ -109,8 +111,13 @@ func NewServer(config Config) (*Server, error) {
 	return s, nil
 }
 
-// requestLimit leaves each request a descriptor for its gateway, and two for clients' connections.
-func requestLimit() int64 { return int64(min(maxRequests, connlimit.Descriptors()/4)) }
+// limitsFor gives each request a descriptor for its client, and one for its gateway, which may not share connections.
+// Some are kept for pulses and files, and some for clients that are idle or about to be refused.
+func limitsFor(descriptors int) (requests, connections int) {
+	left := descriptors - min(ownDescriptors+descriptors/32, descriptors/4)
+	requests = min(maxRequests, left*15/32)
+	return requests, min(2*maxRequests, left-requests)
+}
 
 // Serve answers requests until Shutdown, and then returns nil. It closes the listener.
 func (s *Server) Serve(listener net.Listener) error {
@@ -208,6 +215,9 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
 // admit gives a request its place, within its API key's share.
 func (s *Server) admit(r *http.Request) (leave func(), err error) {
 	holder := holderOf(r.Header)
+	if used, all := s.places.Usage(); all-used > 1+all/64 && s.places.Held(holder.Key) == used { // little is kept for a key that may never come
+		holder.Alone = true
+	}
 	if !s.places.Take(holder, 1) {
 		return nil, newError(http.StatusTooManyRequests, "overloaded", "overloaded: the proxy has no more of its %d requests for this API key", s.limit)
 	}

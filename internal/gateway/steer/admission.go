@@ -52,7 +52,9 @@ type admission struct {
 	observedAt, queuedAt clock.Time
 	guessedAt            clock.Time // when a request last got placement.ErrMeasuring
 
-	refusals float64 // recent ones, for load
+	refusals     float64 // recent ones, for load
+	repairing    int     // see noteRepair
+	repairsFirst bool
 
 	accounts
 	tiers
@@ -175,6 +177,8 @@ func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.
 		return nil, overloaded(fmt.Sprintf("this gateway runs its limit of %d generations", s.config.MaxGenerations))
 	case float64((own.positions+request.Positions)*model.TokenBytes) > share*maxHistoryBytes:
 		return nil, overloaded("this gateway holds its limit of tokens")
+	case !request.Accepted && a.repairsFirst:
+		return nil, overloaded("this gateway's streams are waiting for their state to be rebuilt")
 	case request.Batch && !request.Accepted && !a.takesBatch(now):
 		return nil, overloaded("this gateway has no room to spare for batch work")
 	}

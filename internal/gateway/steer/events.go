@@ -82,6 +82,7 @@ func (s policy) Changed(g *owner.Generation) { s.noteChange(g) }
 func (s policy) Ended(g *owner.Generation, err error, _ clock.Time) {
 	plan := planOf(g)
 	plan.setHome(nil)
+	s.admission.setRepairing(plan, false)
 	s.running.Remove(g, plan.indexed)
 	s.admission.accountsOf(isBatch(g)).ended(plan, g.Length(), err)
 }

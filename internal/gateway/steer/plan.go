@@ -16,6 +16,7 @@ type plan struct {
 	rebalanced bool // once is all, so that rebalancing comes to rest
 	heldBack   bool // it has found a last replica busy; see holdBack
 	long       bool // it has needed a second copy. It only grows, so a quicker measurement must not drop that
+	repairing  bool // see noteRepair
 	home       *placement.Replica
 	backup     *placement.Replica // that has got one of its rebuilds
 
@@ -129,6 +130,7 @@ func (s *Gateway) review(g *owner.Generation, now clock.Time) {
 	planOf(g).forgetRefusals(now)
 	s.admission.sharesOf(g.Tier()).chargeGrowth(planOf(g), g.Length(), now)
 	s.admission.accountsOf(isBatch(g)).follow(planOf(g), g.Length())
+	s.noteRepair(g, now)
 	s.rehome(g, now)
 }
 

@@ -42,10 +42,7 @@ func (s *search) noteStray(c *connection) {
 	if s.confined {
 		s.cell = c.confinedTo
 	}
-	retry := *s.request // which other searches may share
-	retry.Header = retry.Header.Clone()
-	retry.Header.Del(ticket.FirstHeader)
-	s.request = &retry
+	s.dropHeader(ticket.FirstHeader)
 }
 
 // redirected reports whether a gateway has answered that a try cannot run in the cell that it named. The next names

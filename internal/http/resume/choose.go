@@ -174,6 +174,7 @@ func (s *search) send(ctx context.Context) (*connection, error) {
 	for c := s.next(ctx); c != nil; c = s.next(ctx) {
 		err := c.send(s.request)
 		c.gateway.asking.Add(-1)
+		s.dropHeader(RefusedHeader) // one gateway is to count them
 		if err == nil {
 			s.earnRetry()
 			return c, nil
@@ -194,6 +195,16 @@ func (s *search) send(ctx context.Context) (*connection, error) {
 		}
 	}
 	return nil, cmp.Or(s.answer, ErrUnreachable)
+}
+
+// dropHeader leaves one out of later tries.
+func (s *search) dropHeader(name string) {
+	if s.request.Header.Get(name) != "" {
+		retry := *s.request // which other searches may share
+		retry.Header = retry.Header.Clone()
+		retry.Header.Del(name)
+		s.request = &retry
+	}
 }
 
 // next returns an unsent connection to the next gateway that is worth asking, or nil.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -20,23 +21,24 @@ import (
 
 // fake is a gateway for a synctest bubble, in which time is exact. Its tokens count up from 0.
 type fake struct {
-	mu       sync.Mutex
-	awake    chan struct{} // closed unless frozen
-	beat     beat
-	protocol string
-	process  string
-	dead     bool
-	noPulse  bool
-	status   int // the answer to every post, unless 0
-	code     string
-	gap      time.Duration // between tokens
-	posts    int
-	cursors  []string
-	firsts   int  // posts that said that they were a first try
-	stays    bool // what the last post asked of a drain
-	sessions []*io.PipeWriter
-	cells    []string // that each post named
-	sendsTo  string   // the cell to which it sends posts that name one, unless ""
+	mu         sync.Mutex
+	awake      chan struct{} // closed unless frozen
+	beat       beat
+	protocol   string
+	process    string
+	dead       bool
+	noPulse    bool
+	status     int // the answer to every post, unless 0
+	code       string
+	gap        time.Duration // between tokens
+	posts      int
+	refusedFor int // by their senders, as posts have said
+	cursors    []string
+	firsts     int  // posts that said that they were a first try
+	stays      bool // what the last post asked of a drain
+	sessions   []*io.PipeWriter
+	cells      []string // that each post named
+	sendsTo    string   // the cell to which it sends posts that name one, unless ""
 
 	heldUntil map[bool]time.Time // see hold
 	cutsAfter time.Duration      // how long each stream lasts, unless 0
@@ -121,6 +123,8 @@ func (f *fake) RoundTrip(r *http.Request) (*http.Response, error) {
 		return answer(http.StatusNotFound)
 	case !pulse:
 		f.posts++
+		refusals, _ := strconv.Atoi(r.Header.Get(RefusedHeader))
+		f.refusedFor += refusals
 		f.firsts += len(r.Header[ticket.FirstHeader])
 		f.stays = r.Header.Get(StartHeader) == "stay"
 		f.cursors = append(f.cursors, r.Header.Get(CursorHeader))

@@ -15,6 +15,8 @@ type Route struct {
 	Model string
 	// Conversation is an even hash, equal for the requests that should share a gateway and a version.
 	Conversation uint64
+	// Tier is the one that it asks for, or "".
+	Tier string
 }
 
 // served is what a gateway's pulse says that it serves. It is empty for one that does not say.

@@ -263,8 +263,17 @@ func (s *Stream) connect(lost *connection) error {
 	if len(s.cursor) > 0 {
 		request.Header.Set(CursorHeader, string(s.cursor))
 	}
+	isNew := lost == nil && len(s.cursor) == 0
+	if isNew {
+		if err := s.watch.refuseHere(&request); err != nil {
+			return err
+		}
+	}
 	pass := s.watch.newSearch(&request, lost)
 	conn, err := pass.send(s.ctx)
+	if isNew {
+		s.watch.noteVerdict(&request, err)
+	}
 	s.strays += pass.strays
 	s.mayBeBilled = s.mayBeBilled || pass.sent
 	if err != nil {

@@ -27,17 +27,19 @@ type watch struct {
 	ctx    context.Context
 	stop   context.CancelFunc
 
-	mu        sync.Mutex
-	gateways  []*gateway
-	clock     time.Duration
-	everHeard bool
-	recovered chan struct{} // closed when a gateway becomes ready
-	turn      int
-	retries   float64 // see [maxRetries]
+	mu         sync.Mutex
+	gateways   []*gateway
+	clock      time.Duration
+	everHeard  bool
+	recovered  chan struct{} // closed when a gateway becomes ready
+	turn       int
+	retries    float64 // see [maxRetries]
+	turnedAway map[class]*turnedAway
 }
 
 func startWatch(config Config, targets []target) *watch {
 	w := &watch{config: config, freeze: max(leastFreeze, config.Silence/7), recovered: make(chan struct{}), retries: maxRetries}
+	w.turnedAway = map[class]*turnedAway{}
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -69,6 +71,7 @@ func (w *watch) look() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.clock += tick
+	w.forgetRefusals()
 	answering := map[string]bool{} // by model
 	for _, g := range w.gateways {
 		g.quiet += tick
