@@ -122,6 +122,7 @@ func TestAnOutageIsNotMultiplied(t *testing.T) {
 		for range 300 {
 			_, err := tryOpen(t, p)
 			wantStatus(t, err, http.StatusServiceUnavailable)
+			time.Sleep(tick) // or most would not be sent at all
 		}
 		wantPosts(t, all, 100, 100, 100)
 	})
