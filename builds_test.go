@@ -57,9 +57,9 @@ func TestAStageThatWakesBesideOtherWeightsStops(t *testing.T) {
 	others, paused, client := withPausable(t)
 	others.model, paused.model = withWeights(2), withWeights(1)
 	others.node.Directory = asAnotherBuild(others.node.Directory)
-	old := paused.startStage(baton.StageConfig{WarmUp: true})
+	old := paused.startStage(baton.StageConfig{})
 	var newer *baton.Stage
-	client.pause(func() { newer = others.startStage(baton.StageConfig{Replica: 1, WarmUp: true}) })
+	client.pause(func() { newer = others.startStage(baton.StageConfig{Replica: 1}) })
 	eventually(t, 10*time.Second, "the old stage has stopped", func() bool { return old.Alive() != nil })
 	if err := old.Wait(); err == nil || !strings.Contains(err.Error(), "other weights") {
 		t.Errorf("the old stage stopped with %v", err)
@@ -109,12 +109,12 @@ func TestARefusedBuildGainsNothingFromAWipe(t *testing.T) {
 	cluster, refused, client := newClusterOf(t, withWeights(1), 0), newClusterOf(t, withWeights(2), 0), &wipeable{}
 	client.Directory, cluster.node.Directory = presentDirectory{of: client}, client
 	client.present.Store(memory.New(500 * time.Millisecond))
-	old := cluster.startStage(baton.StageConfig{WarmUp: true})
+	old := cluster.startStage(baton.StageConfig{})
 	var newer *baton.Stage
 	client.pause(func() {
 		client.present.Store(memory.New(0))
 		refused.node.Directory = asAnotherBuild(client.present.Load())
-		newer = refused.startStage(baton.StageConfig{Replica: 1, WarmUp: true})
+		newer = refused.startStage(baton.StageConfig{Replica: 1})
 	})
 	eventually(t, 20*time.Second, "one has stopped", func() bool { return old.Alive() != nil || newer.Alive() != nil })
 	must(t, old.Alive())
@@ -128,12 +128,12 @@ func TestAStageThatWakesAfterAWipeBesideOtherWeightsStops(t *testing.T) {
 	cluster, successor, client := newClusterOf(t, withWeights(1), 0), newClusterOf(t, withWeights(2), 0), &wipeable{}
 	client.Directory, cluster.node.Directory = presentDirectory{of: client}, client
 	client.present.Store(memory.New(500 * time.Millisecond))
-	old := cluster.startStage(baton.StageConfig{WarmUp: true})
+	old := cluster.startStage(baton.StageConfig{})
 	var newer *baton.Stage
 	client.pause(func() {
 		client.present.Store(memory.New(0))
 		successor.node.Directory = asAnotherBuild(client.present.Load())
-		newer = successor.startStage(baton.StageConfig{Replica: 1, WarmUp: true})
+		newer = successor.startStage(baton.StageConfig{Replica: 1})
 		time.Sleep(6 * time.Second)
 	})
 	eventually(t, 20*time.Second, "the old stage has stopped", func() bool { return old.Alive() != nil })

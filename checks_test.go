@@ -39,18 +39,18 @@ func keepOtherWeightsOut(t *testing.T, host string) {
 	c.node.Host = "first"
 	var last *baton.Stage
 	for _, stage := range []int{0, 0, 1} {
-		last = c.startStage(baton.StageConfig{Stage: stage, Replica: baton.AnyFree, WarmUp: true})
+		last = c.startStage(baton.StageConfig{Stage: stage, Replica: baton.AnyFree})
 	}
 	gateway := c.startGateway(baton.GatewayConfig{})
 	c.model, c.node.Host = withWeights(2), host
 	for stage := range 2 {
-		other := c.startStage(baton.StageConfig{Stage: stage, Replica: 7, WarmUp: true})
+		other := c.startStage(baton.StageConfig{Stage: stage, Replica: 7})
 		eventually(t, 10*time.Second, "the stage knows that it is out", func() bool { return knowsItIsOut(other) })
 	}
 	if hosts := miscomputing(gateway); !slices.Equal(hosts, []string{host, host}) {
 		t.Errorf("the gateway names %q", hosts)
 	}
-	_, err := baton.StartStage(t.Context(), baton.StageConfig{Node: c.node, Model: c.model, Stage: 1, Replace: true, WarmUp: true})
+	_, err := baton.StartStage(t.Context(), baton.StageConfig{Node: c.node, Model: c.model, Stage: 1, Replace: true})
 	if err == nil || !strings.Contains(err.Error(), "set Spec.Settings") {
 		t.Errorf("a replacement gives %v", err)
 	}
@@ -60,15 +60,15 @@ func keepOtherWeightsOut(t *testing.T, host string) {
 func TestAnAnswerThatAWrongMachineTookPartInIsNotResumed(t *testing.T) {
 	t.Parallel()
 	var slip atomic.Uint32
-	slowly := func(slip *atomic.Uint32) scripted {
-		return scripted{1, func(_ int, step *model.Step) {
+	slowly := func(slip *atomic.Uint32) checked {
+		return checked{scripted{1, func(_ int, step *model.Step) {
 			time.Sleep(time.Millisecond)
 			step.SetToken(step.Count-1, slip.Load())
-		}}
+		}}}
 	}
 	c := newClusterOf(t, slowly(&slip), 0)
 	c.node.Host = "bad"
-	bad := c.startStage(baton.StageConfig{WarmUp: true})
+	bad := c.startStage(baton.StageConfig{})
 	gateway := c.startGateway(baton.GatewayConfig{})
 	resume := baton.Request{Prompt: []baton.Token{1}, MaxTokens: 10, Resumable: true}
 	stream, err := gateway.Generate(t.Context(), resume)
@@ -78,7 +78,7 @@ func TestAnAnswerThatAWrongMachineTookPartInIsNotResumed(t *testing.T) {
 		resume.Seen = append(resume.Seen, token)
 	}
 	c.model, c.node.Host = slowly(new(atomic.Uint32)), "good"
-	c.startStage(baton.StageConfig{Replica: 1, WarmUp: true})
+	c.startStage(baton.StageConfig{Replica: 1})
 	slip.Store(1)
 	eventually(t, 30*time.Second, "the stage knows that it is out", func() bool { return knowsItIsOut(bad) })
 	if hosts := miscomputing(gateway); !slices.Equal(hosts, []string{"bad"}) {

@@ -21,15 +21,15 @@ func TestAStageClaimsItsNameOnlyOnceItsEngineIsWarm(t *testing.T) {
 		close(compiling)
 		<-compiled
 	})
-	c := newClusterOf(t, scripted{1, func(_ int, step *model.Step) {
+	c := newClusterOf(t, checked{scripted{1, func(_ int, step *model.Step) {
 		if step.Count > 32 {
 			compile()
 		}
-	}}, 0)
+	}}}, 0)
 	started := make(chan struct{})
 	go func() {
 		defer close(started)
-		c.startStage(baton.StageConfig{WarmUp: true})
+		c.startStage(baton.StageConfig{})
 	}()
 	select {
 	case <-compiling:
@@ -46,27 +46,27 @@ func TestAStageClaimsItsNameOnlyOnceItsEngineIsWarm(t *testing.T) {
 func TestAStageCanBeStoppedWhileItsEngineWarmsUp(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithCancel(t.Context())
-	c := newClusterOf(t, scripted{1, func(int, *model.Step) {
+	c := newClusterOf(t, checked{scripted{1, func(int, *model.Step) {
 		cancel()
 		<-t.Context().Done()
-	}}, 0)
-	if _, err := baton.StartStage(ctx, baton.StageConfig{Node: c.node, Model: c.model, WarmUp: true}); !errors.Is(err, context.Canceled) {
+	}}}, 0)
+	if _, err := baton.StartStage(ctx, baton.StageConfig{Node: c.node, Model: c.model}); !errors.Is(err, context.Canceled) {
 		t.Errorf("StartStage gives %v", err)
 	}
 }
 
 func TestOnlyALostEngineFailsAWarmUp(t *testing.T) {
 	t.Parallel()
-	c := newClusterOf(t, scripted{1, func(int, *model.Step) { panic("this input makes no sense") }}, 0)
-	c.startStage(baton.StageConfig{WarmUp: true})
-	lost := scripted{1, func(int, *model.Step) { panic(model.ErrEngineLost) }}
-	if _, err := baton.StartStage(t.Context(), baton.StageConfig{Node: c.node, Model: lost, Replica: 1, WarmUp: true}); !errors.Is(err, model.ErrEngineLost) {
+	c := newClusterOf(t, checked{scripted{1, func(int, *model.Step) { panic("this input makes no sense") }}}, 0)
+	c.startStage(baton.StageConfig{})
+	lost := checked{scripted{1, func(int, *model.Step) { panic(model.ErrEngineLost) }}}
+	if _, err := baton.StartStage(t.Context(), baton.StageConfig{Node: c.node, Model: lost, Replica: 1}); !errors.Is(err, model.ErrEngineLost) {
 		t.Errorf("StartStage gives %v", err)
 	}
 }
 
-func withWeights(weights byte) scripted {
-	return scripted{2, func(_ int, step *model.Step) { step.Out[0] = weights }}
+func withWeights(weights byte) checked {
+	return checked{scripted{2, func(_ int, step *model.Step) { step.Out[0] = weights }}}
 }
 
 func TestAnotherBuildWithNoSettingsIsRefused(t *testing.T) {
@@ -108,14 +108,14 @@ func firstBurst(t *testing.T, c *cluster, count, length int) int {
 
 func TestAFirstBurstIsJudgedByTheWarmUp(t *testing.T) {
 	t.Parallel()
-	c := newClusterOf(t, scripted{1, func(_ int, step *model.Step) {
+	c := newClusterOf(t, checked{scripted{1, func(_ int, step *model.Step) {
 		if step.PromptLength == 100 { // so nothing but the warm-up is ever measured
 			<-t.Context().Done()
 		} else if step.Count > 2 {
 			time.Sleep(time.Duration(step.Count) * 30 * time.Millisecond)
 		}
-	}}, 0)
-	c.startStage(baton.StageConfig{WarmUp: true})
+	}}}, 0)
+	c.startStage(baton.StageConfig{})
 	if accepted := firstBurst(t, c, 20, 100); accepted != 1 {
 		t.Errorf("%d prompts of 3 s each are accepted", accepted)
 	}

@@ -180,6 +180,8 @@ type Gateway struct {
 	cursors       cursor.Issuer
 	hooks         hooks
 	follower      *control.Follower
+	booksKnown    context.Context // see keepBooks
+	bookCaught    chan struct{}
 	notifier      notifier
 	deliveryWait  atomic.Int64 // a time.Duration
 	frontRefusals atomic.Uint64
@@ -215,14 +217,14 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	}
 	g.owner = steer.New(steer.Config{
 		Spec: g.spec, Permit: config.Permit, Standby: placement.Standby(config.Standby), MaxGenerations: config.MaxGenerations, NoZoneReserve: config.NoZoneReserve,
-		RefusedUnread: g.frontRefusals.Load, CellSize: config.cellSize,
+		RefusedUnread: g.frontRefusals.Load, CellSize: config.cellSize, BookCaught: g.noteBookCaught,
 		Random: node.NewRandom(), Audit: p.Recorder(), Logger: p.Config.Logger, WhyUnreachable: g.whyUnreachable,
 		DeliveryWait: func() time.Duration { return time.Duration(g.deliveryWait.Load()) },
 		ClockStart:   time.Duration(time.Now().UnixNano()) - clock.Now(),
 	})
 	p.Juror = &node.JurorConfig{Host: p.Config.Host, Zone: p.Config.Zone, Folder: config.Folder}
 	p.Info.Series, p.StartDrain = g.owner.Series(), g.Drain
-	g.follower = g.newFollower()
+	g.follower, g.bookCaught = g.newFollower(), make(chan struct{}, 1)
 	if err := p.Listen(gatewayMachine{g.owner, g}, g.answer); err != nil {
 		return nil, err
 	}
@@ -232,6 +234,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		p.Finish()
 	})
 	g.recallControls()
+	g.booksKnown = g.keepBooks()
 	go g.keepTradingControls()
 	go g.keepDeal()
 	starting, started := context.WithCancel(ctx)
@@ -249,7 +252,10 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 }
 
 func (g *Gateway) enter(ctx context.Context) error {
-	err := g.watch(ctx) // first, since it may have to answer for the jury of its name's last holder
+	err := g.process.Await(ctx, g.booksKnown) // before it sees a stage, which it would otherwise admit unchecked
+	if err == nil {
+		err = g.watch(ctx) // before its claim, since it may have to answer for the jury of its name's last holder
+	}
 	if err == nil {
 		err = g.process.Claim(ctx, g.config.Index, roster.GatewayName)
 	}

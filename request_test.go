@@ -87,7 +87,16 @@ type scripted struct {
 }
 
 func (m scripted) Spec() model.Spec {
-	return model.Spec{Name: "scripted", Stages: m.stages, ActivationBytes: 64, MaxPositions: 1 << 24, Vocabulary: 256}
+	return model.Spec{Name: "scripted", Stages: m.stages, ActivationBytes: 64, MaxPositions: 1 << 24, Vocabulary: 256, RealInputOnly: true}
+}
+
+// checked is a scripted model that takes made-up input.
+type checked struct{ scripted }
+
+func (m checked) Spec() model.Spec {
+	spec := m.scripted.Spec()
+	spec.RealInputOnly = false
+	return spec
 }
 
 func (m scripted) Load(stage int) (model.Engine, error) { return scriptedEngine{m, stage}, nil }

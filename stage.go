@@ -58,10 +58,9 @@ type StageConfig struct {
 	// with no name, of at most four times Memory. The default is /var/tmp if that can be written.
 	// A folder on a tmpfs means StoreInMemory.
 	Store string
-	// WarmUp has the engine warmed up even if its model has no Settings, and so claims to have no
-	// weights to prepare. The stage is then compared with its peers on made-up input, so even
-	// before a new fleet's first request. It is off because such an engine may rely on all input
-	// being a request's, and is then compared on that. See journal/checks-on-real-input.md.
+	// WarmUp matters only to an inexact model with no Settings. It has the stage compared with its peers on one
+	// made-up input, since nothing else tells their weights apart. It is off because sound engines of such a
+	// model may differ. Turn it on if they agree on a call that they run alone. See journal/book-of-answers.md.
 	WarmUp bool
 }
 

@@ -35,6 +35,7 @@ type commands struct {
 	Uncordon  uncordonCommand  `cmd:"" group:"any" help:"Let a cordoned host or zone have work again."`
 	FreeNames freeNamesCommand `cmd:"" group:"any" help:"List or free the names that are kept for processes which may only be cut off."`
 	Share     shareCommand     `cmd:"" group:"any" help:"Set the part of a model's conversations that proxies give to one of its versions."`
+	Book      bookCommand      `cmd:"" group:"any" help:"Show or clear the books of answers, against which stages check their engines."`
 	Trace     traceCommand     `cmd:"" group:"any" help:"Tell where a request ran and why it moved, for a day after it ended."`
 	Usage     usageCommand     `cmd:"" group:"any" help:"Sum the usage records of gateways by API key and day."`
 	Token     tokenCommand     `cmd:"" group:"any" help:"Print the operator's token, which opens the live page, profiles and metrics."`

@@ -76,7 +76,8 @@ func TestHelpExplainsEveryCommandAndFlag(t *testing.T) {
 			variable := "$BATON_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
 			// A node's BATON_ZONE must not choose what is drained.
 			typedOnly := slices.Contains([]string{"drain", "cordon", "uncordon", "share", "free-names"}, command.Name) &&
-				slices.Contains([]string{"host", "zone", "force", "clear", "yes", "first-start"}, flag.Name)
+				slices.Contains([]string{"host", "zone", "force", "clear", "yes", "first-start"}, flag.Name) ||
+				command.Name == "book" && (flag.Name == "stage" || flag.Name == "version")
 			shown := strings.Contains(help, "--"+flag.Name) && strings.Contains(help, variable) != typedOnly
 			if flag.Help == "" || !shown && !flag.Hidden {
 				t.Errorf("%s --help does not explain --%s and %s", command.Path(), flag.Name, variable)

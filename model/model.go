@@ -75,6 +75,9 @@ type Spec struct {
 	// rebuilt stage is then not compared with the one that it replaces, nor any with its peers. Tokens that a client has
 	// seen still never change, but later ones may differ from those of a run with no failure.
 	Inexact bool
+	// RealInputOnly says that engines can take no input but a request's, as when they look each call's request up.
+	// They then get no warm-up and no checks, so a machine that computes wrongly goes on serving.
+	RealInputOnly bool
 	// Fields names the members of a request that the model takes, such as "tools" or "min_p". They
 	// reach its [Interpreter] and, in [Sampling], its stages. A request with another is refused.
 	Fields []string
@@ -132,6 +135,7 @@ func (s Spec) OutBytes(stage int) int {
 // may take any time and may fail. Unless the model is [Spec.Inexact], more come between requests, for
 // at most 1% of the time at the engine's usual speed. A stage whose outputs or exported state then differ
 // from its peers' gets no work. A stage does not start if the state that it exports gives other results.
+// [Spec.RealInputOnly] turns all that off.
 type Engine interface {
 	// NewState starts a generation with no positions.
 	NewState(sampling Sampling) State

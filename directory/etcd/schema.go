@@ -31,6 +31,7 @@ import (
 //	controls          the operators' cordons and shares, with a version of their own; outlasts eras
 //	deals/VERSION     how a model version's gateways have divided the fleet; outlasts eras
 //	deal-sums/VERSION a digest of that, so that a gateway can ask whether it has changed
+//	books/VERSION/STAGE  a book of answers, with a format of its own; outlasts eras
 //	drained/NAME      the epoch of the name's last holder that drained
 //	names/NAME        a storedRecord; the revision that created it, plus its lift, is the epoch's number
 //	notes/NAME        "INSTANCE NOTE", which no watch follows; deleted with the name

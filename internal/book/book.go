@@ -3,7 +3,7 @@
 // A book has up to [MaxPages] pages. Each names a made-up input by its seed, and holds a digest of the result.
 // Machines sign a page by giving that digest. Three make it final. Until then, only more machines replace it.
 //
-// Gateways, stages and the directory all have copies. A copy only ever gains pages and signatures, and
+// Gateways, stages and the directory all have copies. A copy only ever moves forward, and
 // [Book.With] joins any two. So no copy is the master, and it does not matter in what order they meet.
 // A value is never changed in place, so it can be shared.
 package book
@@ -49,6 +49,12 @@ func (b Book) Page(seed uint64) Page {
 	return Page{Seed: seed}
 }
 
+// Has reports whether the book has a page, even a blank one.
+func (b Book) Has(seed uint64) bool {
+	_, exists := b.find(seed)
+	return exists
+}
+
 // Full reports whether the book needs no more pages.
 func (b Book) Full() bool { return len(b.Pages) >= MaxPages }
 
@@ -68,7 +74,7 @@ func (b Book) withPages(pages ...Page) Book {
 	for _, page := range pages {
 		if at, exists := b.find(page.Seed); exists {
 			b.Pages[at] = b.Pages[at].with(page)
-		} else if !page.Blank() {
+		} else if !page.equal(Page{}) {
 			b.Pages = slices.Insert(b.Pages, at, page)
 		}
 	}
@@ -90,7 +96,7 @@ func (b Book) Since(other Book) (news Book, exists bool) {
 	}
 	news = Book{Edition: b.Edition, Program: b.Program}
 	for _, page := range b.Pages {
-		if known := other.Page(page.Seed); !known.with(page).equal(known) {
+		if known := other.Page(page.Seed); !page.equal(known) && !known.with(page).equal(known) {
 			news.Pages = append(news.Pages, page)
 		}
 	}
@@ -98,32 +104,37 @@ func (b Book) Since(other Book) (news Book, exists bool) {
 }
 
 // Sign returns the book with the signatures of processes that run at the same time, by the seed of each page.
+//
+// If that replaces an answer, its machines were wrong. The undisputed pages that have no more backing may be theirs, and are erased.
+// Or a machine that once wrote the book alone would keep sound ones out, even after it had gone.
 func (b Book) Sign(signatures map[uint64][]Signature) Book {
-	var changed []Page
+	var signed []Page
+	var replaced []Backing
 	for _, seed := range slices.Sorted(maps.Keys(signatures)) {
 		before := b.Page(seed)
 		after := before.signed(signatures[seed])
-		changed = append(changed, after)
-		if old, right := before.right(), after.right(); old.Digest != 0 && old.Rank != Discredited && old.Digest != right.Digest && right.outnumbers(old) {
-			changed = append(changed, b.discredited(after.answer(old.Digest))...)
+		if old := before.Right(); old != 0 && after.Outnumbers(old) {
+			replaced = append(replaced, after.answer(old).Backing)
 		}
+		signed = append(signed, after)
 	}
-	return b.withPages(changed...)
+	return b.withPages(signed...).Erase(func(p Page) bool {
+		return len(p.Answers) == 1 && slices.ContainsFunc(replaced, func(wrong Backing) bool { return !p.Answers[0].outnumbers(wrong) })
+	})
 }
 
-// discredited returns the pages that may be by the machines which gave an answer that has been replaced.
-// Or a wrong machine that once wrote the book alone would win a tie on each of them, even after it had gone.
-func (b Book) discredited(replaced Answer) (pages []Page) {
-	for _, page := range b.Pages {
-		if only := page.Answers[0]; len(page.Answers) == 1 && !only.outnumbers(replaced) {
-			only.Rank = Discredited
-			pages = append(pages, Page{Seed: page.Seed, Answers: []Answer{only}})
+// Erase returns the book with some pages blank, to be signed anew. The first page and final ones are never erased.
+func (b Book) Erase(doubtful func(Page) bool) Book {
+	var blank []Page
+	for _, p := range b.Pages {
+		if doubtful(p) && p.Seed != FirstSeed && !p.Final() {
+			blank = append(blank, Page{Seed: p.Seed, Erasures: p.Erasures + 1})
 		}
 	}
-	return pages
+	return b.withPages(blank...)
 }
 
-// Catch notes that a process has failed on a page.
+// Catch notes that a process has failed on an input. If that has no page yet, it gets a blank one.
 func (b Book) Catch(seed uint64) Book { return b.withPages(Page{Seed: seed, Caught: true}) }
 
 // Sum is the same for two copies if neither adds anything to the other.

@@ -10,11 +10,11 @@ import (
 	"fernhollow.example/baton/internal/book"
 )
 
-// sign takes words such as "a1", for a process on machine a that gives the digest 1. With a "!", it serves.
+// sign takes words such as "a1", for a process on machine a that gives the digest 1. With a "!", it is the eldest.
 func sign(b book.Book, seed uint64, words string) book.Book {
 	var signatures []book.Signature
 	for word := range strings.FieldsSeq(words) {
-		signatures = append(signatures, book.Signature{Host: word[:1], Digest: uint64(word[1] - '0'), Serving: len(word) > 2})
+		signatures = append(signatures, book.Signature{Host: word[:1], Digest: uint64(word[1] - '0'), Eldest: len(word) > 2})
 	}
 	return b.Sign(map[uint64][]book.Signature{seed: signatures})
 }
@@ -40,7 +40,7 @@ func TestWhichAnswerIsRight(t *testing.T) {
 		{history: "a1, b2", right: 1, tied: true},           // the first wins a tie
 		{history: "a1, b2, c2", right: 1, tied: true},       // also against machines that come one at a time
 		{history: "a1 b2", tied: true},                      // neither was first
-		{history: "a1 b2!", right: 2, tied: true},           // one serves
+		{history: "a1 b2!", right: 2, tied: true},           // the eldest counts as first
 		{history: "a1, b2 c2", right: 2},                    // more machines
 		{history: "a1, b2 b2 b2", right: 1, tied: true},     // more processes of another machine
 		{history: "a1, a2 a2", right: 2},                    // more processes of the only one
@@ -78,11 +78,33 @@ func TestCopiesThatWereWrittenApart(t *testing.T) {
 	}
 }
 
-func TestAMachineThatWasOutnumberedWinsNoMoreTies(t *testing.T) {
+func TestAMachineThatWasOutnumberedLosesItsOtherPages(t *testing.T) {
 	b := sign(sign(written("a1"), 2, "a1"), 3, "a1 b1")
 	b = sign(b, book.FirstSeed, "b2 c2")
 	if alone, backed := sign(b, 2, "b2").Page(2), sign(b, 3, "c2 d2").Page(3); alone.Right() != 2 || backed.Right() != 1 {
 		t.Errorf("the page that it signed alone is %+v, and the other %+v", alone, backed)
+	}
+}
+
+func TestTheEldestWinsATieWithAPeerThatWroteThePage(t *testing.T) {
+	drafted := sign(written("a1! b1"), 2, "b2")
+	if present, gone := sign(drafted, 2, "a1! b2").Page(2), sign(drafted, 2, "a1!").Page(2); present.Right() != 1 || gone.Right() != 2 {
+		t.Errorf("beside the writer the page is %+v, and without it %+v", present, gone)
+	}
+	if page := sign(sign(drafted, 2, "a1! b2"), 2, "a1! b2 c2").Page(2); page.Right() != 2 {
+		t.Errorf("with a third machine it is %+v", page)
+	}
+}
+
+func TestAnErasureOutlastsOlderCopiesUnlessThoseAreFinal(t *testing.T) {
+	old := sign(written("a1"), 2, "a1")
+	erased := old.Erase(func(book.Page) bool { return true })
+	if joined := old.With(erased); !joined.Page(2).Blank() || !erased.With(old).Page(2).Blank() || joined.Page(book.FirstSeed).Blank() {
+		t.Errorf("the book is %+v", joined)
+	}
+	final, rewritten := sign(old, 2, "a1 b1 c1"), sign(erased, 2, "d2 e2")
+	if final.With(rewritten).Page(2).Right() != 1 || rewritten.With(final).Page(2).Right() != 1 {
+		t.Error("a final page was erased")
 	}
 }
 
@@ -136,6 +158,7 @@ func TestTradingEndsWithCopiesThatAgree(t *testing.T) {
 				words += string([]byte{'a' + byte(random.IntN(5)), '1' + byte(random.IntN(3)), ' '})
 			}
 			copies[at] = sign(copies[at], 1+random.Uint64N(3), words)
+			copies[at] = copies[at].Erase(func(book.Page) bool { return random.IntN(8) == 0 })
 			trade(random.IntN(3), random.IntN(3))
 		}
 		for round, news := 0, true; news; round++ {
@@ -157,8 +180,8 @@ func TestAStoredBookOpensAndADamagedOneDoesNot(t *testing.T) {
 	b := sign(written("a1, b2 c2").Catch(book.FirstSeed), 2, "a3")
 	b.Edition, b.Program = 7, "p"
 	stored := book.Encode(b)
-	const ofFormat1 = "01010000000700000000000000010000007002000000010000000000000001020000000100000000000000020143beb7e80102" +
-		"000000000000000102020000000000000000010000000300000000000000000143beb7e801195c0184"
+	const ofFormat1 = "0101000000070000000000000001000000700200000001000000000000000100020000000100000000000000000143beb7e8" +
+		"010200000000000000010202000000000000000000010000000300000000000000000143beb7e801c07b769b"
 	if got := hex.EncodeToString(stored); got != ofFormat1 {
 		t.Errorf("the stored form has changed to %s", got)
 	}

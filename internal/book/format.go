@@ -22,27 +22,33 @@ func Fields(c *codec.Codec, b *Book) {
 	c.String(&b.Program)
 	codec.List(c, &b.Pages, func(c *codec.Codec, p *Page) {
 		c.Uint64(&p.Seed)
-		caught := p.Caught // the codec also writes to what it sends, and pages are shared
-		if c.Bool(&caught); caught != p.Caught {
-			p.Caught = caught
-		}
+		flag(c, &p.Caught)
+		c.Byte(&p.Erasures)
 		codec.List(c, &p.Answers, answerFields)
 	})
 }
 
 func answerFields(c *codec.Codec, a *Answer) {
 	c.Uint64(&a.Digest)
-	c.Byte((*uint8)(&a.Rank))
+	flag(c, &a.Junior)
 	if c.Byte(&a.Machines); a.Machines == 1 {
 		c.Uint32(&a.Host)
 		c.Byte(&a.Processes)
 	}
 }
 
+// flag is codec.Codec.Bool, but stores nothing while it writes, since pages are shared.
+func flag(c *codec.Codec, v *bool) {
+	value := *v
+	if c.Bool(&value); value != *v {
+		*v = value
+	}
+}
+
 // Valid reports whether a book that has been read is one that this package could have made.
 func (b Book) Valid() bool {
 	for i, page := range b.Pages {
-		if page.Blank() || len(page.Answers) > maxAnswers || i > 0 && page.Seed <= b.Pages[i-1].Seed {
+		if len(page.Answers) > maxAnswers || i > 0 && page.Seed <= b.Pages[i-1].Seed {
 			return false
 		}
 		for j, a := range page.Answers {

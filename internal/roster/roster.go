@@ -112,6 +112,9 @@ func Fingerprint(spec model.Spec) string {
 	if spec.NoExport {
 		text = append(text, " no export"...)
 	}
+	if spec.RealInputOnly { // or an unchecked stage could join checked ones
+		text = append(text, " real input only"...)
+	}
 	sum := sha256.Sum256(text)
 	return hex.EncodeToString(sum[:8])
 }

@@ -3,9 +3,9 @@ package wire
 import (
 	"math"
 	"slices"
-	"time"
 
 	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/book"
 )
 
 // This file has the messages by which an engine that computes wrongly is found and shut out.
@@ -16,12 +16,12 @@ type Standing uint8
 // The standings. A holder only moves down this list, and gets work only while it is Admitted.
 const (
 	Unjudged  Standing = iota
-	KeptOut            // its first answer has lost a vote, and may yet win one
-	Admitted           // it has won one
-	Convicted          // it has been admitted, and has then lost one
+	KeptOut            // it disagrees with the book, which may yet change
+	Admitted           // it has agreed with the book
+	Convicted          // it has changed an answer, or disagrees with the book after it was admitted
 )
 
-// Ruling gives a holder the outcome of a vote on its first answer: KeptOut or Admitted.
+// Ruling tells a holder that it is KeptOut or Admitted.
 type Ruling struct{ Standing Standing }
 
 func (*Ruling) kind() uint8             { return kindRuling }
@@ -30,64 +30,80 @@ func (m *Ruling) fields(c *codec.Codec) { c.Byte((*uint8)(&m.Standing)) }
 // Judged tells an owner a holder's standing, before its first [Report] and at each change.
 type Judged struct {
 	Standing Standing
-	// For is how long ago the holder was admitted.
-	For time.Duration
-	// Specimen is the holder's latest. One that has had no check also sends this message when it has its first.
-	Specimen Specimen
+	// First is set on a new link. Book is then the sum of the holder's book, which spares equal copies a trade.
+	First bool
+	Book  uint64
 }
 
 func (*Judged) kind() uint8 { return kindJudged }
 func (m *Judged) fields(c *codec.Codec) {
 	c.Byte((*uint8)(&m.Standing))
-	c.Span(&m.For)
-	m.Specimen.fields(c)
+	c.Bool(&m.First)
+	c.Uint64(&m.Book)
 }
 
-// CheckDue asks one owner to compare the holder with its peers.
-type CheckDue struct{ Specimen Specimen }
+// Pages is a part of a stage's book. An owner sends what it has just learnt.
+type Pages struct {
+	Book book.Book
+	// Whole is set if an owner sends all of its book, and in the holder's reply with all that this lacks.
+	Whole bool
+}
 
-func (*CheckDue) kind() uint8             { return kindCheckDue }
-func (m *CheckDue) fields(c *codec.Codec) { m.Specimen.fields(c) }
+func (*Pages) kind() uint8 { return kindPages }
+func (m *Pages) fields(c *codec.Codec) {
+	book.Fields(c, &m.Book)
+	c.Bool(&m.Whole)
+}
 
-// Check asks a holder to compute a specimen, or else the made-up input that a seed stands for. [Checked] answers it.
+// Result is a digest of what an engine has computed from a seed's input.
+type Result struct {
+	Seed, Digest uint64
+	// Draft says that the answer is for a new page.
+	Draft bool
+}
+
+// Answers has a holder's results for pages that are not final, or are urgent, or with which it disagrees.
+type Answers struct {
+	List []Result
+	// Examined says that a newcomer has computed all the pages that it must, and agrees with its book, which has so many Pages.
+	Examined bool
+	Pages    int
+	// Failed is the seed to which the engine has given two answers, or of a final page that it contradicts though admitted.
+	Failed uint64
+}
+
+func (*Answers) kind() uint8 { return kindAnswers }
+func (m *Answers) fields(c *codec.Codec) {
+	codec.List(c, &m.List, func(c *codec.Codec, a *Result) {
+		c.Uint64(&a.Seed)
+		c.Uint64(&a.Digest)
+		c.Bool(&a.Draft)
+	})
+	c.Bool(&m.Examined)
+	c.Count(&m.Pages)
+	c.Uint64(&m.Failed)
+}
+
+// Draft asks a holder for one batch of new pages.
+type Draft struct{}
+
+func (*Draft) kind() uint8         { return kindDraft }
+func (*Draft) fields(*codec.Codec) {}
+
+// Check asks a holder to check its engine now. [Checked] answers it.
 type Check struct {
-	Seed uint64
-	// Again is for a second time. The holder then also repeats its first answer, and computes its [Docket]'s reference.
-	Again bool
-	// Disputed says that holders have differed on this input.
-	Disputed bool
-	Specimen Specimen
+	// Thorough asks for several pages, whatever they cost, since a peer's conviction hangs on them.
+	Thorough bool
 }
 
-func (*Check) kind() uint8 { return kindCheck }
-func (m *Check) fields(c *codec.Codec) {
-	c.Uint64(&m.Seed)
-	c.Bool(&m.Again)
-	c.Bool(&m.Disputed)
-	m.Specimen.fields(c)
-}
+func (*Check) kind() uint8             { return kindCheck }
+func (m *Check) fields(c *codec.Codec) { c.Bool(&m.Thorough) }
 
-// Checked has a digest of what a [Check] asked for. That is 0 if the engine failed, or had no time to spare.
-type Checked struct {
-	Check  // with no specimen
-	Answer uint64
-	// Changed says that the holder no longer gives its first answer.
-	Changed bool
-	// Reference is its answer to the reference that has ReferenceSeed.
-	ReferenceSeed, Reference uint64
-	// Pass is what the holder is to be told if Answer is right, unless it is empty.
-	Pass Passed
-}
+// Checked has not Passed if the engine was wrong, returned an error, or had no time to spare.
+type Checked struct{ Passed bool }
 
-func (*Checked) kind() uint8 { return kindChecked }
-func (m *Checked) fields(c *codec.Codec) {
-	m.Check.fields(c)
-	c.Uint64(&m.Answer)
-	c.Bool(&m.Changed)
-	c.Uint64(&m.ReferenceSeed)
-	c.Uint64(&m.Reference)
-	m.Pass.fields(c)
-}
+func (*Checked) kind() uint8             { return kindChecked }
+func (m *Checked) fields(c *codec.Codec) { c.Bool(&m.Passed) }
 
 // Convictions names holders whose results must not be used. Owners and holders tell each other.
 type Convictions struct{ Makers Makers }

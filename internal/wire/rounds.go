@@ -26,11 +26,11 @@ func doubtFields(c *codec.Codec, d *Doubt) {
 	c.Count(&d.From)
 }
 
-// Passed says that a holder's engine was sound after a round. An owner tells that holder,
-// and each holder tells the peers to which it has sent state from the round.
+// Passed says that a holder's engine was sound after a round.
+// Each holder tells the peers to which it has sent state from the round.
 type Passed struct {
 	Round Round
-	// Parted is the holder, if that was its last check before it leaves. The owner then tells all its peers.
+	// Parted is the holder, if that was its last check before it leaves. It tells one owner, which tells all its peers.
 	Parted uint32
 }
 

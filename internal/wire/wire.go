@@ -84,7 +84,7 @@ const (
 	kindNotes
 	kindRuling
 	kindJudged
-	kindCheckDue
+	kindDraft
 	kindCheck
 	kindChecked
 	kindConvictions
@@ -94,8 +94,8 @@ const (
 	kindIdleTurns
 	kindCopyTurn
 	kindTurnSent
-	kindPrecedent
-	kindFindings
+	kindAnswers
+	kindPages
 	kindClaim
 	kindClaimed
 	kindUnclaim
@@ -117,12 +117,12 @@ var makers = [...]func() Message{
 	kindPreempt: maker[Preempt], kindVacated: maker[Vacated], kindNoRoom: maker[NoRoom], kindPause: maker[Pause], kindPaused: maker[Paused], kindSaved: maker[Saved],
 	kindTopUp: maker[TopUp], kindLocate: maker[Locate], kindLocated: maker[Located], kindRemnant: maker[Remnant],
 	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindFlushed: maker[Flushed], kindNotes: maker[Notes], kindIntroductions: maker[Introductions],
-	kindRuling: maker[Ruling], kindJudged: maker[Judged], kindCheckDue: maker[CheckDue], kindCheck: maker[Check],
+	kindRuling: maker[Ruling], kindJudged: maker[Judged], kindDraft: maker[Draft], kindCheck: maker[Check],
 	kindChecked: maker[Checked], kindConvictions: maker[Convictions], kindDeparted: maker[Departed],
 	kindRelayed:   maker[Relayed],
 	kindPassed:    maker[Passed],
 	kindIdleTurns: maker[IdleTurns], kindCopyTurn: maker[CopyTurn], kindTurnSent: maker[TurnSent],
-	kindPrecedent: maker[Precedent], kindFindings: maker[Findings],
+	kindAnswers: maker[Answers], kindPages: maker[Pages],
 	kindClaim: maker[Claim], kindClaimed: maker[Claimed], kindUnclaim: maker[Unclaim],
 	kindFindTurn: maker[FindTurn], kindFoundTurn: maker[FoundTurn], kindLend: maker[Lend],
 }

@@ -64,16 +64,6 @@ func (o *Owner) Convict(makers wire.Makers, now clock.Time) {
 	}
 }
 
-// Doubt fails every generation that may have a token from a holder that is outvoted, but not yet convicted.
-func (o *Owner) Doubt(p *Peer, now clock.Time) {
-	for _, g := range o.Generations() {
-		made := func(m maker) bool { return m.from < g.history.Len() && (m.id == p.Maker() || m.id == wire.Forgotten) }
-		if slices.ContainsFunc(g.makers, made) {
-			o.end(g, ErrMiscomputed, false, now)
-		}
-	}
-}
-
 // purge reports whether a generation had a convicted maker, and so must take no token from its last stage.
 func (o *Owner) purge(g *Generation, now clock.Time) bool {
 	g.tainted = false

@@ -184,7 +184,7 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Report:
 		o.takeReport(p, m, now)
 	case *wire.Kept, *wire.IdleTurns, *wire.Warning, *wire.Crashed, *wire.Located, *wire.Introductions, *wire.Claimed, *wire.FoundTurn,
-		*wire.Judged, *wire.Precedent, *wire.Findings, *wire.CheckDue, *wire.Checked, *wire.Convictions:
+		*wire.Judged, *wire.Answers, *wire.Pages, *wire.Passed, *wire.Checked, *wire.Convictions:
 		o.config.Policy.Heard(p, m, now)
 	case *wire.Remnant:
 		o.custody.take(p, m, payload, now)

@@ -120,7 +120,7 @@ func (o *Owner) Advise(p *Peer, m wire.Message, now clock.Time) {
 	case *wire.SendCache:
 		o.dropRelaunched()
 		o.send(p, &wire.SendCache{To: m.To, Relaunched: len(o.relaunching) == 0}, now)
-	case *wire.Warning, *wire.Ruling, *wire.Findings, *wire.Check, *wire.Convictions, *wire.Departed, *wire.Passed,
+	case *wire.Warning, *wire.Ruling, *wire.Pages, *wire.Draft, *wire.Check, *wire.Convictions, *wire.Departed, *wire.Passed,
 		*wire.FindTurn, *wire.CopyTurn, *wire.Introductions, *wire.Warm, *wire.Claim, *wire.Unclaim:
 		o.send(p, m, now)
 	}

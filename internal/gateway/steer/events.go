@@ -58,7 +58,7 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 		s.takeLocated(p, m, now)
 	case *wire.Introductions:
 		s.takeIntroductions(l, m, now)
-	case *wire.Judged, *wire.Precedent, *wire.Findings, *wire.CheckDue, *wire.Checked, *wire.Convictions:
+	case *wire.Judged, *wire.Answers, *wire.Pages, *wire.Passed, *wire.Checked, *wire.Convictions:
 		s.checks.inbox = append(s.checks.inbox, heard{l, m})
 	}
 }

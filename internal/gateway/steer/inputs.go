@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"fernhollow.example/baton/internal/book"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/sys/clock"
 )
@@ -11,7 +12,7 @@ import (
 // This file asks who made the input on which engines keep failing. Each try reads the same activations, so
 // an earlier stage that computes wrongly looks just like a bad request.
 
-// doubtInputs has the holders before a stage examined, once for each run of failures.
+// doubtInputs has the holders before a stage checked, once for each run of failures.
 func (s *Gateway) doubtInputs(g *owner.Generation, stage int, now clock.Time) {
 	p := planOf(g)
 	p.doubtedAt = cmp.Or(p.doubtedAt, now)
@@ -24,21 +25,17 @@ func (s *Gateway) doubtInputs(g *owner.Generation, stage int, now clock.Time) {
 func (s *Gateway) doubted(g *owner.Generation, stage int) (holders []*listing) {
 	for before := 0; before < stage && g.Routed() && !s.config.Spec.Inexact; before++ {
 		l := listingOf(g.Current(before).Peer())
-		if c := &l.conduct; (c.first != 0 || c.replays) && c.passedAt < planOf(g).doubtedAt {
+		if c := &l.conduct; c.answers[book.FirstSeed] != 0 && c.passedAt < planOf(g).doubtedAt {
 			holders = append(holders, l)
 		}
 	}
 	return holders
 }
 
-// awaitsInputCheck reports whether such an exam is under way, and the generation is about to be barred or to risk another process.
+// awaitsInputCheck reports whether such a check is under way, and the generation is about to be barred or to risk another process.
 func (s *Gateway) awaitsInputCheck(g *owner.Generation, stage int) bool {
 	examined := func(l *listing) bool {
-		sits := func(e *exam) bool {
-			t := e.sitterOf(l)
-			return t != nil && (t.awaited || t.answer != 0 && t.askedAt > l.conduct.passedAt)
-		}
-		return s.maySit(l) && (slices.Contains(s.checks.due, l) || slices.ContainsFunc(s.checks.exams, sits))
+		return l.admitted() && s.mayAnswer(l) && (slices.Contains(s.checks.due, l) || l.conduct.askedAt != 0)
 	}
 	if !slices.ContainsFunc(s.doubted(g, stage), examined) {
 		return false

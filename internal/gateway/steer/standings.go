@@ -4,194 +4,165 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
+	"fernhollow.example/baton/internal/book"
 	"fernhollow.example/baton/internal/gateway/health"
-	"fernhollow.example/baton/internal/gateway/vote"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
 
-// This file gives work only to holders that compute what their peers do. entry.go admits them, and exams.go compares
-// them from then on. Any gateway may decide. The holder keeps the outcome, and tells the others.
-
-// recountEvery spaces out the votes of a stage whose first answers differ, which may go on for hours.
-const recountEvery = 100 * time.Millisecond
+// This file gives work only to holders that agree with their stage's book. Any gateway may apply that rule.
+// The holder keeps the outcome, and tells the others.
 
 // conduct is what checks have shown of one holder.
 type conduct struct {
-	checked  bool   // its engine takes made-up input
-	replays  bool   // it takes specimens in their place
-	first    uint64 // its first answer, or 0 if it has none that it can repeat
-	told     bool   // it has told its standing
-	retakes  bool   // its first answer is right, but it has yet to pass the exams that peers have failed
+	checked  bool // its engine takes made-up input
 	standing wire.Standing
-	since    clock.Time // as in vote.Ballot
-	// precedent is its latest answer to a specimen that this gateway knows of.
-	precedent wire.Precedent
-	passedAt  clock.Time  // when it was asked in the latest exam that it has passed
-	findings  wire.Docket // that it has, or has been sent
-	// firstReplay is the precedent that it repeats in place of a first answer.
-	firstReplay wire.Precedent
-	// upheld has its answers that have won disputes, by seed.
-	upheld map[uint64]uint64
-	past   pastAnswers
-	lost   bool // its exit has been noted
-}
-
-type checks struct {
-	inbox     []heard
-	courts    []court // by stage
-	recountAt clock.Time
-	exams     []*exam
-	due       []*listing // to be examined at once
-
-	departures departures
-}
-
-// heard is a message that waits for the next Tick, since it may call for the owner's verbs.
-type heard struct {
-	from    *listing
-	message wire.Message
+	// answers has its digests by seed: the one in its record, and those that it has told. See wire.Answers.
+	answers  map[uint64]uint64
+	examined bool // as in wire.Answers
+	pages    int  // likewise
+	greeted  bool // it has told its standing
+	told     bool // and all that its book adds to the gateway's
+	failed   bool // see wire.Answers
+	drafts   bool // it has been asked for new pages
+	lost     bool // its exit has been noted
+	// These are when it was asked for a check: the one that is still to come, or 0, the latest that it has answered, and the latest that it has passed.
+	askedAt, checkedAt, passedAt clock.Time
+	refutedAt                    clock.Time // since when it has contradicted a page, or 0
 }
 
 func (l *listing) awaitStanding(info roster.Info) {
-	l.conduct.since = vote.Newcomer
-	l.conduct.replays = info.Sample == wire.Replays
-	if l.conduct.first, l.conduct.checked = info.FirstAnswer(); l.conduct.checked || l.conduct.replays {
+	if first, checked := info.FirstAnswer(); checked {
+		l.conduct = conduct{checked: true, answers: map[uint64]uint64{book.FirstSeed: first}}
 		l.Barred = "it has yet to be compared with its peers"
 	}
 }
 
-// setStanding never goes back, since the holder's word may be older than this gateway's ruling.
-func (s *Gateway) setStanding(l *listing, standing wire.Standing, since, now clock.Time) {
-	if standing < l.conduct.standing || standing == wire.Unjudged {
-		return
-	}
-	reason := ""
-	if standing != wire.Admitted {
-		reason, since = fmt.Sprintf("its engine on %s computes other results than it should", l.Host), vote.Newcomer
-	}
-	if standing == wire.KeptOut {
-		reason = fmt.Sprintf("its engine on %s disagrees with its peers, and no majority backs it", l.Host)
-	}
-	if reason != "" && standing != l.conduct.standing {
-		s.config.Logger.Error("not using a stage", "stage", l.Name, "because", reason)
-	}
-	if l.admitted() && standing == wire.Convicted {
-		s.checks.noteConvicted(l)
-	}
-	if standing == wire.Admitted && s.checks.courts[l.Stage].adjourned {
-		reason = whySuspended
-	}
-	l.conduct.standing, l.conduct.since = standing, since
-	s.health.Bar(&l.Holder, reason, now)
-	s.tickBy(s.tickedAt+lateTickEvery, now)
-}
-
-// miscomputes reports whether the holder has lost a vote.
+// miscomputes reports whether the holder is shut out.
 func (c *conduct) miscomputes() bool {
 	return c.standing == wire.KeptOut || c.standing == wire.Convicted
 }
 
 func (l *listing) admitted() bool { return l.conduct.standing == wire.Admitted }
 
-// untold reports whether the holder may yet tell of a standing.
-func (l *listing) untold() bool {
-	return (l.conduct.checked || l.conduct.replays) && !l.conduct.told && l.Verdict != health.Gone
+func (s *Gateway) isEntering(l *listing) bool {
+	return l.conduct.checked && l.conduct.standing == wire.Unjudged && s.mayAnswer(l)
 }
 
-func (l *listing) outOfReach(now clock.Time) bool {
-	return l.Verdict == health.Unreachable && !l.expected(now)
-}
-
-// reopen has a stage's vote counted at the next Tick.
-func (c *checks) reopen(stage int) { c.courts[stage].open, c.recountAt = true, 0 }
-
-// reopenAll is for when the listed holders have changed.
-func (c *checks) reopenAll() {
-	for stage := range c.courts {
-		c.reopen(stage)
-	}
-}
-
-// tendChecks acts on what holders have said since the last Tick.
-func (s *Gateway) tendChecks(now clock.Time) {
-	c := &s.checks
-	for _, news := range c.inbox {
-		switch m := news.message.(type) {
-		case *wire.Judged:
-			s.takeJudged(news.from, m, now)
-		case *wire.Convictions:
-			s.takeConvictions(m.Makers, now)
-		case *wire.Precedent:
-			s.takePrecedent(news.from, m)
-		case *wire.Findings:
-			c.takeFindings(news.from, m)
-		case *wire.CheckDue:
-			c.keepSpecimen(news.from.Stage, m.Specimen)
-			c.summon(news.from)
-		case *wire.Checked:
-			s.takeChecked(news.from, m, now)
-		}
-	}
-	if now >= c.recountAt {
-		s.reviewVotes(now)
-	}
-	for _, l := range c.due {
-		s.examine(l, now)
-	}
-	c.inbox, c.due = nil, nil
-	s.sweepDeparted(now)
-}
-
-func (s *Gateway) reviewVotes(now clock.Time) {
-	c := &s.checks
-	c.recountAt = now + recountEvery
-	for stage := range c.courts {
-		if c.courts[stage].open {
-			s.recount(stage, now)
-		}
-		s.followAdjournments(stage, now)
-	}
-	for _, e := range slices.Clone(c.exams) { // one that is waited for may have fallen silent
-		s.advance(e, now)
-	}
-}
-
-func (s *Gateway) takeJudged(l *listing, m *wire.Judged, now clock.Time) {
-	if l.Delisted {
+// setStanding never goes back, since the holder's word may be older than this gateway's ruling.
+func (s *Gateway) setStanding(l *listing, standing wire.Standing, now clock.Time) {
+	if standing <= l.conduct.standing {
 		return
 	}
-	if convicted := s.Convicted(); len(convicted) > 0 { // it is new, or may have been out of reach
-		s.Advise(&l.peer, &wire.Convictions{Makers: convicted}, now)
+	reason := ""
+	switch l.conduct.standing = standing; standing {
+	case wire.KeptOut:
+		reason = fmt.Sprintf("its engine on %s disagrees with the book of answers", l.Host)
+	case wire.Convicted:
+		reason = fmt.Sprintf("its engine on %s computes other results than it should", l.Host)
 	}
-	l.conduct.told = true
-	s.checks.courts[l.Stage].metAt = cmp.Or(s.checks.courts[l.Stage].metAt, now)
-	s.checks.keepSpecimen(l.Stage, m.Specimen)
-	s.setStanding(l, m.Standing, now-m.For, now)
-	s.checks.reopen(l.Stage)
-	switch {
-	case m.Standing == wire.Convicted: // the gateway that found out may not live to tell all
-		s.tellConvictions(l.Stage, now)
-	case s.Convicted().HasAny(l.peer.Maker()):
-		s.setStanding(l, wire.Convicted, 0, now)
+	if reason != "" {
+		s.config.Logger.Error("not using a stage", "stage", l.Name, "because", reason)
+	}
+	s.checks.books[l.Stage].due = true
+	s.bar(l, reason, now)
+}
+
+func (s *Gateway) bar(l *listing, reason string, now clock.Time) {
+	if reason != l.Barred {
+		s.health.Bar(&l.Holder, reason, now)
+		s.tickBy(s.tickedAt+lateTickEvery, now)
 	}
 }
 
-func (l *listing) ballot(answer uint64) vote.Ballot {
-	return vote.Ballot{Machine: l.Host, Answer: answer, Since: l.conduct.since}
+// refuting returns a page that a holder contradicts. One on which it is outnumbered comes first.
+func (c *conduct) refuting(pages []book.Page) (page book.Page, exists bool) {
+	for _, p := range pages {
+		if digest := c.answers[p.Seed]; p.Refutes(digest) && (!exists || p.Outnumbers(digest)) {
+			page, exists = p, true
+		}
+	}
+	return page, exists
+}
+
+// hasLost reports whether a holder that contradicts a page is to be shut out now. Until the page is final, its peers
+// are waited for: briefly if it is outnumbered, and in a tie for as long as they are listed.
+func (s *Gateway) hasLost(l *listing, page book.Page, peers []*listing, now clock.Time) bool {
+	c, b := &l.conduct, &s.checks.books[l.Stage]
+	b.catch(page.Seed) // so that they answer at once
+	c.refutedAt = cmp.Or(c.refutedAt, now)
+	if page.Final() {
+		return true
+	}
+	awaited := false
+	for _, peer := range peers {
+		switch answer := peer.conduct.answers[page.Seed]; {
+		case answer == 0:
+			awaited = awaited || !peer.conduct.miscomputes()
+		case answer == page.Right() && l.admitted() && peer.admitted() && peer.conduct.checkedAt < c.refutedAt:
+			awaited = true // it may be the winner that has gone wrong, which an older page would show
+			s.askForCheck(peer, &wire.Check{Thorough: true}, now)
+		}
+	}
+	if !awaited {
+		return true
+	}
+	brief := page.Outnumbers(c.answers[page.Seed]) || !l.admitted()
+	if brief && now-c.refutedAt < wire.LongCall {
+		b.waiting = true
+		return false
+	}
+	return brief
+}
+
+// judgeAdmitted convicts nobody for a page on which no answer is right, since a conviction cannot be undone.
+func (s *Gateway) judgeAdmitted(l *listing, pages []book.Page, peers []*listing, now clock.Time) {
+	switch page, refuted := l.conduct.refuting(pages); {
+	case !refuted:
+		if l.conduct.refutedAt != 0 { // it may now sign pages that have been erased
+			l.conduct.refutedAt, s.checks.books[l.Stage].due = 0, true
+		}
+		s.bar(l, "", now)
+	case page.Right() != 0 && s.hasLost(l, page, peers, now):
+		s.convict(l, now)
+	default:
+		s.bar(l, "it disagrees with a peer, and no other machine has settled that yet", now)
+	}
+}
+
+// judgeNewcomer admits none until every peer in reach has been heard, since one may have pages that the gateway lacks.
+func (s *Gateway) judgeNewcomer(l *listing, pages []book.Page, peers []*listing, allHeard bool, now clock.Time) {
+	c, b := &l.conduct, &s.checks.books[l.Stage]
+	page, refuted := c.refuting(pages)
+	if refuted {
+		if s.hasLost(l, page, peers, now) {
+			s.rule(l, wire.KeptOut, now)
+		}
+		return
+	}
+	owes := func(p book.Page) bool { return p.Urgent() && c.answers[p.Seed] == 0 }
+	switch c.refutedAt = 0; {
+	case c.answers[book.FirstSeed] == 0 && !b.Page(book.FirstSeed).Blank():
+		s.rule(l, wire.KeptOut, now)
+	case !allHeard:
+		b.waiting = true
+	case c.examined && c.pages >= b.inherited && !slices.ContainsFunc(pages, owes):
+		s.rule(l, wire.Admitted, now)
+	}
 }
 
 func (s *Gateway) rule(l *listing, standing wire.Standing, now clock.Time) {
-	s.setStanding(l, standing, now, now)
-	s.Advise(&l.peer, &wire.Ruling{Standing: standing}, now)
+	if standing > l.conduct.standing {
+		s.setStanding(l, standing, now)
+		s.Advise(&l.peer, &wire.Ruling{Standing: standing}, now)
+	}
 }
 
 func (s *Gateway) convict(l *listing, now clock.Time) {
 	if l.conduct.standing != wire.Convicted {
-		s.setStanding(l, wire.Convicted, 0, now) // it may have left the view
+		s.setStanding(l, wire.Convicted, now) // it may have left the view
 		s.takeConvictions(wire.Makers{l.peer.Maker()}, now)
 		s.tellConvictions(l.Stage, now)
 	}
@@ -203,7 +174,7 @@ func (s *Gateway) takeConvictions(makers wire.Makers, now clock.Time) {
 	}
 	for _, l := range s.view.listed {
 		if makers.HasAny(l.peer.Maker()) {
-			s.setStanding(l, wire.Convicted, 0, now)
+			s.setStanding(l, wire.Convicted, now)
 		}
 	}
 	s.ledger.Pardon(makers)

@@ -62,6 +62,8 @@ type Config struct {
 	DeliveryWait func() time.Duration
 	// RefusedUnread counts the requests that were refused before they came here. It may be nil.
 	RefusedUnread func() uint64
+	// BookCaught says that a page of Books has just found a fault, and should be stored at once. It may be nil.
+	BookCaught func()
 	// Audit may be nil.
 	Audit  record.Recorder
 	Logger *slog.Logger
@@ -133,7 +135,7 @@ func New(config Config) *Gateway {
 		questions: questions{budget.New(askBurst, askEvery), make([]stageQuestions, config.Spec.Stages)},
 	}
 	s.fleet.NoZoneReserve, s.fleet.ByName = config.NoZoneReserve, config.ByName
-	s.checks.courts = make([]court, config.Spec.Stages)
+	s.checks.books = make([]stageBook, config.Spec.Stages)
 	s.scope, s.Relay = newScope(config.CellSize, config.Spec.Stages), relay.New(cell{s})
 	s.Owner = owner.New(owner.Config{
 		Spec: config.Spec, Policy: policy{s}, Random: config.Random, ClockStart: config.ClockStart, Audit: config.Audit, Logger: config.Logger,
@@ -227,7 +229,7 @@ func (s *Gateway) tickBy(at, now clock.Time) { s.tickAt = min(s.tickAt, max(at, 
 // Visits is how often the gateway has gone through a generation's route, which is most of its policy's work.
 func (s *Gateway) Visits() int { return s.visits }
 
-// Settled reports whether every listed holder has answered.
+// Settled reports whether every listed holder has answered, and none is about to be admitted.
 func (s *Gateway) Settled() bool {
-	return !slices.ContainsFunc(s.view.listed, func(l *listing) bool { return l.HeardAt == 0 && l.Verdict != health.Gone })
+	return !slices.ContainsFunc(s.view.listed, func(l *listing) bool { return l.HeardAt == 0 && l.Verdict != health.Gone || s.isEntering(l) })
 }

@@ -59,7 +59,7 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 		return
 	}
 	if h.Verdict == health.Gone {
-		s.checks.noteLost(l, now)
+		s.checks.noteLost(l)
 	}
 	if h.HeardAt > l.advisedAt && h.Verdict <= health.Broken {
 		l.advisedAt = h.HeardAt

@@ -201,7 +201,7 @@ func (s *Gateway) settleView(now clock.Time) {
 		l.chooseName()
 		l.Delisted = s.hasLeft(l, now)
 		if l.Delisted {
-			s.checks.noteLost(l, now)
+			s.checks.noteLost(l)
 			s.noteUnanswered(l)
 			l.Verdict = health.Gone
 			delete(v.byInstance, l.Instance)
@@ -220,7 +220,6 @@ func (s *Gateway) settleView(now clock.Time) {
 	rank, gateways := s.colleagues()
 	s.fleet.Divided = s.scope.Count() > 1
 	s.fleet.Set(holders, s.health.Machines(), rank, gateways)
-	s.checks.reopenAll()
 	s.viewChanged(now)
 	s.tickBy(now, now)
 }
@@ -266,7 +265,7 @@ type HolderView struct {
 	Host           string
 	// State is serving, slow, draining, suspect, unreachable, broken or gone, and Reason says why.
 	State, Reason string
-	// Miscomputes means that it is broken because it has lost a vote. See standings.go.
+	// Miscomputes means that it is broken because it disagrees with the book of answers. See standings.go.
 	Miscomputes bool
 	// Live counts the generations of all gateways, and Bound this one's.
 	Live, Bound int

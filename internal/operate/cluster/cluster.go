@@ -206,6 +206,7 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	}
 	// Gateways go last, so that each one's first view of the directory has every stage, and nothing else.
 	c.forgetLastRun(ctx)
+	c.clearBooks(ctx)
 	if err := start(gateways); err != nil || len(stages) == 0 {
 		return err
 	}

@@ -81,7 +81,7 @@ type ownCall interface {
 	finish(h *Holder, err error, now clock.Time)
 }
 
-func (h *Holder) hasOwnCall() bool { return h.engine.canaries+len(h.probes.waiting) > 0 }
+func (h *Holder) hasOwnCall() bool { return h.engine.canaries > 0 || h.probes.due }
 
 func (h *Holder) nextOwnCall(now clock.Time) ownCall {
 	if h.engine.canaries > 0 {
@@ -96,13 +96,11 @@ func (h *Holder) newCanary() *canaryStep {
 	return &canaryStep{model.Step{Count: 1, PromptLength: prompt, In: in, Out: make([]byte, h.outBytes)}, sampling}
 }
 
-// goodStep returns the first position of a request, a replay or the warm-up. The input is nil if none has worked.
+// goodStep returns the first position of a request or of the warm-up. The input is nil if none has worked.
 func (h *Holder) goodStep() (in []byte, prompt int, sampling model.Sampling) {
-	switch e, replayed := &h.engine, &h.probes.first; {
+	switch e := &h.engine; {
 	case e.goodInput != nil:
 		return bytes.Clone(e.goodInput), e.goodPrompt, e.goodSampling
-	case h.probes.firstAnswer != 0:
-		return []byte(replayed.Inputs[:h.inBytes]), replayed.PromptLength, replayed.Sampling
 	case h.config.WarmUpPace > 0:
 		return warmup.FirstPosition(h.config.Spec, h.config.Stage), 1, sampling
 	}

@@ -182,8 +182,7 @@ func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 // Start gives the holder the links of a new instance.
 func (h *Holder) Start(links *link.Table) {
 	h.links = links
-	h.judgement.instances = h.judgement.instances.With(maxInstances, uint32(links.Instance()))
-	h.judgement.ledger.Start(uint32(links.Instance()))
+	h.startJudgement(links.Instance())
 	h.cpu.wait = 0 // or the freeze that ended the last instance would count
 }
 
@@ -285,12 +284,8 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.with(m.Binding, func(b *binding) { h.topUp(b, m.Length) })
 	case *wire.Warning:
 		h.relayWarning(m, s, now)
-	case *wire.Ruling:
-		return h.takeRuling(m, now)
-	case *wire.Findings:
-		h.takeFindings(m)
-	case *wire.Check:
-		h.takeCheck(s, m, now)
+	case *wire.Ruling, *wire.Pages, *wire.Draft, *wire.Check:
+		return h.takeCheckOrder(s, m, now)
 	case *wire.Passed:
 		h.takePassed(m)
 	case *wire.Departed:
@@ -353,7 +348,7 @@ func (h *Holder) Tick(now clock.Time) {
 	h.congested.Retry(h.pump, (*binding).sent)
 	h.returnNotes()
 	h.sendDueReports(now)
-	h.askForCheck(now)
+	h.beginDueCheck(now)
 	if now-h.checkedAt >= checkEvery {
 		h.watchOwners(now-h.checkedAt, now)
 		h.checkedAt = now

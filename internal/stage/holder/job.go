@@ -220,7 +220,6 @@ func (h *Holder) finishSteps(job *Job, now clock.Time) {
 		failure = h.callFailed(job.err, len(job.bindings))
 	} else {
 		h.callWorked(&job.steps[0], job.bindings[0].sampling)
-		h.takeSpecimen(job, now)
 		h.probes.noteCall(now-job.startedAt, now)
 	}
 	culprit := -1

@@ -44,7 +44,7 @@ func (h *Holder) ownerOf(s *link.Session, now clock.Time) *owner {
 		s.User, h.owners = o, append(h.owners, o)
 		h.announceCache(o)
 		h.repeatWarnings(o, now)
-		h.tellStanding(o, now)
+		h.tellStanding(o)
 	}
 	h.setAbsent(o, false, now)
 	return o

@@ -3,6 +3,7 @@ package holder
 import (
 	"slices"
 
+	"fernhollow.example/baton/internal/stage/selfcheck"
 	"fernhollow.example/baton/internal/stage/store"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
@@ -11,13 +12,12 @@ import (
 // This file lets a peer's state serve other requests only once that peer has passed a later check. So a machine
 // that goes wrong and dies leaves no prefix behind. A holder that drains takes a parting check, and so leaves all of its.
 
-// partingTime is how long a drain waits for that check, in which a slow peer may be waited for.
+// partingTime is how long a drain waits for that check, and for an owner to pass the result on.
 const partingTime = 2 * wire.LongCall
 
 // doubt notes that the engine computes a binding's positions from one on, unless no check will ever follow.
 func (h *Holder) doubt(b *binding, from int) {
-	checked := h.replays() || h.config.Sample != nil && h.config.Sample.Answer != 0
-	if checked && !h.config.Spec.Inexact {
+	if h.isChecked() && h.config.Sample.Answer != 0 {
 		b.doubts = h.judgement.ledger.Compute(b.doubts, from)
 	}
 }
@@ -36,14 +36,23 @@ func (h *Holder) parting() bool { return h.draining && h.stats.Live == 0 && h.st
 // awaitPartingCheck asks for the check when the holder has run its last step, and reports whether that is over.
 func (h *Holder) awaitPartingCheck(now clock.Time) (over bool) {
 	j := &h.judgement
-	if h.checkDueAt() == clock.Never || !h.parting() || j.parted.HasAny(uint32(h.links.Instance())) {
+	if h.probes.need == selfcheck.None || !h.parting() || j.parted.HasAny(uint32(h.links.Instance())) {
 		return true
 	}
 	if j.partBy == 0 {
-		j.partBy, h.probes.dueAt = now+partingTime, now
-		h.askForCheck(now)
+		j.partBy, h.probes.wanted = now+partingTime, max(h.probes.wanted, 1)
+		h.beginDueCheck(now)
 	}
 	return now >= j.partBy || len(h.owners) == 0
+}
+
+// pass acts on a check that the engine has passed. After a parting check, the holder stays until an owner has told its peers.
+func (h *Holder) pass(m wire.Passed, now clock.Time) {
+	h.takePassed(&wire.Passed{Round: m.Round})
+	present := func(o *owner) bool { return !o.absent && !o.link.Stalled(now) }
+	if at := slices.IndexFunc(h.owners, present); m.Parted != 0 && at >= 0 {
+		h.coder.Send(h.owners[at].link, &m)
+	}
 }
 
 func (h *Holder) takePassed(m *wire.Passed) {

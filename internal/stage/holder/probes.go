@@ -3,112 +3,101 @@ package holder
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/stage/selfcheck"
 	"fernhollow.example/baton/internal/stage/warmup"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
 
-// This file computes made-up inputs or specimens, so that an owner can compare the engine with its peers. The holder
-// says when that is due and rations it, so the cost is the same with any number of owners and peers.
+// This file gives the engine's checks their time. A probe computes one page of the book, and package selfcheck says which.
 
 const (
-	// probeShare is the time that must pass for each unit that probes take: they get 1%.
-	probeShare = 100
-	// probeBurst is how many probes may run ahead of that, as when a rebuild diverges, and how many may wait.
+	// probeShare is the time that must pass for each unit that probes take. That leaves them 1%, with their head start.
+	probeShare = 103
+	// probeBurst is how many probes may run ahead of that, as when a rebuild diverges.
 	probeBurst = 8
-	// minCheckEvery spaces out the checks of a quick engine, for which the messages cost more than the calls.
-	minCheckEvery = 2 * time.Second
+	// headStart is the engine's time for checks before its first request. Later ones may run as far ahead of their share.
+	headStart = 50 * time.Millisecond
+	// A quick engine is checked at most every minCheckEvery, or every minWriteEvery while the book is being written.
+	minCheckEvery, minWriteEvery = time.Second, 50 * time.Millisecond
 	// maxIdle is the longest that an engine goes with no call. Only a call shows that it is no longer slow.
 	maxIdle = 20 * time.Second
 )
 
 type probes struct {
-	waiting []askedCheck
-	running *warmup.Probe // for the first of them
-	ranLast bool          // the engine's latest job was a probe's
-	// spent is the time of the running probe, and took what the one before was charged.
-	spent, took time.Duration
-	quickest    time.Duration // the least time that the engine has shown a whole probe to need, or 0
-	paidAt      clock.Time    // when the probes so far will have had only their share
-	dueAt       clock.Time
-	calledAt    clock.Time // when a call of a request or a probe last ended
-	asks        int        // each goes to the next owner
-	specimens
+	need    selfcheck.Need
+	wanted  int             // how many probes are yet to begin out of turn, for askers or for a drain
+	free    int             // and how many of those settle a dispute
+	askers  []*link.Session // wait for the last of those
+	due     bool            // a probe has begun, or waits for the engine
+	running *runningProbe
+	ranLast bool // the engine's latest job was a probe's
+
+	took     time.Duration // what the latest probe was charged
+	quickest time.Duration // the least time that the engine has shown a whole probe to need, or 0
+	paidAt   clock.Time    // when the probes so far will have had only their share
+	endedAt  clock.Time    // of the latest probe
+	passedAt clock.Time    // when a probe last lifted the doubts about a round
+	calledAt clock.Time    // when a call of a request or a probe last ended
 }
 
-type askedCheck struct {
-	from     *link.Session
-	reply    wire.Checked
-	specimen wire.Specimen
-	disputed bool
-	next     checkPart
+type runningProbe struct {
+	*warmup.Probe
+	seed   uint64
+	free   bool // of charge, or a dispute would put the next checks off
+	spent  time.Duration
+	pass   wire.Passed // what a right answer would show
+	askers []*link.Session
 }
 
-// checkPart is one of the inputs of a check, which mostly has only its own.
-type checkPart int
+// isChecked reports whether the engine is compared with more than the book's first page.
+func (h *Holder) isChecked() bool { return h.config.Sample != nil && !h.config.Spec.Inexact }
 
-const (
-	ownInput checkPart = iota
-	firstInput
-	referenceInput
-)
-
-// askForCheck has an owner start a check, unless the holder has lately been in one.
-func (h *Holder) askForCheck(now clock.Time) {
-	p := &h.probes
-	h.forgiveIfIdle(now)
-	if now < h.checkDueAt() {
-		return
-	}
-	h.putOffCheck(now)
-	for range h.owners {
-		p.asks++
-		if o := h.owners[p.asks%len(h.owners)]; !o.absent && !o.link.Stalled(now) {
-			h.coder.Send(o.link, &wire.CheckDue{Specimen: p.latest})
-			p.fresh = false
-			return
-		}
-	}
-}
-
-// forgiveIfIdle gives an idle engine one check whatever it owes. Its price may be from a slow time, and no request wants it.
-func (h *Holder) forgiveIfIdle(now clock.Time) {
-	p := &h.probes
-	if now < p.calledAt+maxIdle {
-		return
-	}
-	if p.calledAt = now; len(h.job.bindings)+len(p.waiting) == 0 { // or else it is in a long call
-		p.paidAt, p.dueAt = min(p.paidAt, now+p.mostDebt()), now
+// planProbe is for when the book, the engine's answers or its standing have changed.
+func (h *Holder) planProbe() {
+	p, j := &h.probes, &h.judgement
+	_, p.need = j.sheet.Next()
+	// An engine with no first answer gets in only while the book is empty, whatever else it computes.
+	unfit := j.standing == wire.Convicted || j.standing < wire.Admitted && h.config.Sample.Answer == 0
+	if unfit || !h.isChecked() {
+		p.need = selfcheck.None
 	}
 }
 
 func (h *Holder) checkDueAt() clock.Time {
-	if !h.wantsChecks() {
+	p, at := &h.probes, clock.Time(0)
+	switch admitted := h.judgement.standing == wire.Admitted; {
+	case p.due || p.need == selfcheck.None && p.wanted == 0:
 		return clock.Never
-	}
-	return min(h.probes.dueAt, h.probes.calledAt+maxIdle)
-}
-
-// wantsChecks reports whether the holder asks for checks: to be admitted, or to stay so.
-func (h *Holder) wantsChecks() bool {
-	switch j := &h.judgement; {
-	case h.config.Sample == nil || h.config.Spec.Inexact || j.standing == wire.Convicted:
-		return false
-	case j.standing == wire.Admitted:
-		return h.config.Sample.Answer != 0 || h.probes.latest.Exists()
+	case p.wanted > 0 || p.need == selfcheck.Dissent || p.need == selfcheck.Urgent && !admitted: // a newcomer has no requests to delay
+	case p.need == selfcheck.Urgent:
+		at = p.paidAt - p.mostDebt()
+	case p.need == selfcheck.Writing:
+		at = max(p.endedAt+minWriteEvery, p.paidAt-probeShare*headStart)
 	default:
-		return len(h.owners) > 0 && (h.replays() || len(j.findings.Disputes) > 0)
+		at = max(p.endedAt+minCheckEvery, p.paidAt-probeShare*headStart)
 	}
+	return min(at, p.calledAt+maxIdle)
 }
 
-// putOffCheck leaves half of the share for the checks that peers and divergences start.
-func (h *Holder) putOffCheck(now clock.Time) {
+func (h *Holder) beginDueCheck(now clock.Time) {
 	p := &h.probes
-	p.dueAt = now + max(minCheckEvery, 2*(p.paidAt-now), 2*probeShare*min(p.took, h.config.Sample.Took))
+	if now < h.checkDueAt() {
+		return
+	}
+	// An idle engine gets a check whatever it owes. Its price may be from a slow time, and no request wants it.
+	if now >= p.calledAt+maxIdle {
+		if p.calledAt = now; len(h.job.bindings) > 0 && now < h.checkDueAt() { // it is in a long call
+			return
+		}
+		p.paidAt = min(p.paidAt, now+p.mostDebt())
+	}
+	p.due = true
 }
 
 // mostCharge keeps a slow spell or a pause from stopping checks for a hundred times as long.
@@ -131,27 +120,27 @@ func (p *probes) notePace(took time.Duration, now clock.Time) {
 	if p.quickest = took; p.took > p.mostCharge() {
 		p.took = p.mostCharge()
 		p.paidAt = min(p.paidAt, now+probeShare*p.took)
-		p.dueAt = min(p.dueAt, now+max(minCheckEvery, probeShare*p.took))
 	}
 }
 
 func (h *Holder) takeCheck(s *link.Session, m *wire.Check, now clock.Time) {
-	p, reply := &h.probes, wire.Checked{Check: wire.Check{Seed: m.Seed, Again: m.Again}}
-	overspent := p.paidAt-now > p.mostDebt() && !m.Again           // a check that has begun is seen through
-	overspent = overspent && h.judgement.standing == wire.Admitted // any other has no requests, and may have to break a tie
-	suits := h.config.Sample != nil && h.replays() == m.Specimen.Exists()
-	if !suits || overspent || len(p.waiting) >= probeBurst {
-		h.coder.Send(s, &reply)
+	p := &h.probes
+	if !h.isChecked() || p.paidAt-now > p.mostDebt() && !m.Thorough {
+		h.coder.Send(s, &wire.Checked{})
 		return
 	}
-	p.waiting = append(p.waiting, askedCheck{from: s, reply: reply, specimen: m.Specimen, disputed: m.Disputed})
-	h.putOffCheck(now)
+	if p.wanted = max(p.wanted, 1); m.Thorough {
+		p.wanted, p.free = selfcheck.Thorough, selfcheck.Thorough
+	}
+	if !slices.Contains(p.askers, s) {
+		p.askers = append(p.askers, s)
+	}
 }
 
-// nextProbeCall returns nil if none waits, or it is the turn of requests.
+// nextProbeCall returns nil if none is due, or it is the turn of requests.
 func (h *Holder) nextProbeCall(now clock.Time) ownCall {
 	p := &h.probes
-	if len(p.waiting) == 0 {
+	if !p.due {
 		return nil
 	}
 	if p.ranLast && h.mayFill(now) {
@@ -159,75 +148,73 @@ func (h *Holder) nextProbeCall(now clock.Time) ownCall {
 		return nil
 	}
 	if p.running == nil {
-		p.running = h.newProbe(&p.waiting[0])
+		p.running = h.newProbe(now)
+	}
+	if p.due = p.running != nil; !p.due {
+		h.unflushed = true
+		return nil
 	}
 	p.ranLast, h.job.expected = true, cmp.Or(h.config.Sample.Took, p.took)
-	return probeCall{p.running}
+	return p.running
 }
 
-func (h *Holder) newProbe(asked *askedCheck) *warmup.Probe {
-	seed, specimen := asked.reply.Seed, asked.specimen
-	switch reference := h.judgement.findings.Reference; {
-	case asked.next == firstInput:
-		seed, specimen = warmup.FirstInput, h.probes.first
-	case asked.next == referenceInput:
-		seed, specimen, asked.reply.ReferenceSeed = reference.Seed, reference.Specimen, reference.Seed
-	case !asked.reply.Again:
-		asked.reply.Pass = h.passIfSound()
+// newProbe returns nil if there is no longer anything to compute.
+func (h *Holder) newProbe(now clock.Time) *runningProbe {
+	p, sheet := &h.probes, h.judgement.sheet
+	r, wanted := &runningProbe{free: p.free > 0 || p.need == selfcheck.Dissent}, p.wanted > 0
+	p.free = max(p.free-1, 0)
+	if r.seed, _ = sheet.Next(); wanted {
+		r.seed = sheet.Known()
 	}
-	if h.replays() {
-		return warmup.NewReplay(h.config.Spec, h.config.Stage, specimen)
+	idle := r.seed == 0 || h.judgement.standing == wire.Convicted
+	if p.wanted--; p.wanted <= 0 || idle {
+		r.askers, p.askers, p.wanted = p.askers, nil, 0
 	}
-	return h.config.Sample.NewProbe(h.config.Spec, h.config.Stage, seed)
+	if idle {
+		h.answerAskers(r, false)
+		return nil
+	}
+	if wanted || now >= p.passedAt+minCheckEvery { // each round that passes costs messages to peers
+		r.pass = h.passIfSound()
+	}
+	r.Probe = h.config.Sample.NewProbe(h.config.Spec, h.config.Stage, r.seed)
+	return r
 }
 
-// takeDigest adds a probe's result to the reply, and reports whether that is whole.
-func (h *Holder) takeDigest(asked *askedCheck, digest uint64) bool {
-	first := cmp.Or(h.config.Sample.Answer, h.probes.firstAnswer)
-	switch {
-	case h.replays() && first == 0:
-		return h.takeFirstDigest(asked, digest)
-	case asked.next == firstInput:
-		asked.reply.Changed, asked.next = digest != 0 && first != 0 && digest != first, referenceInput
-		reference := h.judgement.findings.Reference
-		return asked.reply.Changed || reference.Open() || reference.Specimen.Exists() != h.replays()
-	case asked.next == referenceInput:
-		asked.reply.Reference = digest
-		return true
+func (h *Holder) answerAskers(r *runningProbe, passed bool) {
+	for _, asker := range r.askers {
+		if !asker.Ended() {
+			h.coder.Send(asker, &wire.Checked{Passed: passed})
+		}
 	}
-	asked.reply.Answer, asked.next = digest, firstInput
-	return !asked.reply.Again
 }
 
-type probeCall struct{ probe *warmup.Probe }
+func (r *runningProbe) run(engine model.Engine) error { return r.Step(engine) }
 
-func (c probeCall) run(engine model.Engine) error { return c.probe.Step(engine) }
-
-func (c probeCall) finish(h *Holder, err error, now clock.Time) {
+func (r *runningProbe) finish(h *Holder, err error, now clock.Time) {
 	p, took := &h.probes, now-h.job.startedAt
 	if errors.Is(err, model.ErrEngineLost) { // any other error may be the input's fault
 		h.engine.fail(err)
-		return // a reply would have the input given to its peers
+		return
 	}
-	p.spent, p.calledAt, h.stats.Checking = p.spent+took, now, h.stats.Checking+took
-	digest, done := c.probe.Answer()
+	r.spent, p.calledAt, h.stats.Checking = r.spent+took, now, h.stats.Checking+took
+	digest, done := r.Answer()
 	if !done {
 		return
 	}
 	if digest != 0 {
-		p.notePace(p.spent*warmup.MaxPositions/time.Duration(c.probe.Positions()), now)
+		p.notePace(r.spent*warmup.MaxPositions/time.Duration(r.Positions()), now)
 	}
-	asked := &p.waiting[0]
-	free := asked.disputed && asked.next == referenceInput // or a few disputes would leave no ration for the next
-	if h.judgement.standing >= wire.Admitted && !free {    // until then, a probe takes no time from requests
-		p.paidAt = max(p.paidAt, now) + probeShare*min(p.spent, p.took)
+	if !r.free {
+		p.paidAt = max(p.paidAt, now) + probeShare*min(r.spent, p.took)
 	}
-	p.running, p.spent, p.took = nil, 0, min(p.spent, p.mostCharge())
-	h.putOffCheck(now)
-	if !h.takeDigest(asked, digest) {
-		return
-	}
+	p.running, p.due, p.took, p.endedAt = nil, false, min(r.spent, p.mostCharge()), now
 	h.stats.Checks++
-	h.coder.Send(asked.from, &asked.reply)
-	p.waiting = p.waiting[1:]
+	passed := h.judgement.sheet.Take(r.seed, digest) && h.judgement.standing == wire.Admitted
+	h.actOnSheet(now)
+	if passed && r.pass != (wire.Passed{}) {
+		p.passedAt = now
+		h.pass(r.pass, now)
+	}
+	h.answerAskers(r, passed)
 }

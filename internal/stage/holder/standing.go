@@ -2,38 +2,51 @@ package holder
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/book"
+	"fernhollow.example/baton/internal/stage/selfcheck"
 	"fernhollow.example/baton/internal/stage/store"
 	"fernhollow.example/baton/internal/stage/trust"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
 
-// This file records what owners have decided about the engine, so that all of them agree. It also
+// This file records what checks have shown of the engine, so that all owners agree. It also
 // follows whose engines the holder's state has passed through, and drops what a convicted one made.
 
-// ErrMiscomputes is why a holder that has lost a vote gets no work.
+// ErrMiscomputes is why a holder that disagrees with the book of answers gets no work.
 var ErrMiscomputes = errors.New("the engine computes other results than its peers, or than it did before")
 
 // maxInstances is how many of its instances a process answers for, if it is convicted.
 const maxInstances = wire.MaxConvictions / 4
 
 type judgement struct {
-	standing   wire.Standing
-	admittedAt clock.Time
-	findings   wire.Docket
-	instances  wire.Makers // that this process has been
-	convicted  wire.Makers
-	departed   wire.Makers
-	parted     wire.Makers // see wire.Passed
-	partBy     clock.Time  // when the holder leaves without its parting check
-	ledger     trust.Ledger
+	standing  wire.Standing
+	sheet     *selfcheck.Sheet // nil if the engine gets no made-up input
+	instances wire.Makers      // that this process has been
+	convicted wire.Makers
+	departed  wire.Makers
+	parted    wire.Makers // see wire.Passed
+	partBy    clock.Time  // when the holder leaves without its parting check
+	ledger    trust.Ledger
 }
 
-// Miscomputes returns ErrMiscomputes if the holder has lost a vote.
+// startJudgement is for each new instance.
+func (h *Holder) startJudgement(instance uint64) {
+	j := &h.judgement
+	j.instances = j.instances.With(maxInstances, uint32(instance))
+	j.ledger.Start(uint32(instance))
+	if sample := h.config.Sample; sample != nil && j.sheet == nil {
+		j.sheet = selfcheck.New(sample.Answer, int(headStart/max(sample.Took, time.Microsecond)), rand.New(rand.NewPCG(instance, 0)))
+	}
+}
+
+// Miscomputes returns ErrMiscomputes if the holder is shut out.
 func (h *Holder) Miscomputes() error {
 	if standing := h.judgement.standing; standing == wire.KeptOut || standing == wire.Convicted {
 		return ErrMiscomputes
@@ -42,55 +55,89 @@ func (h *Holder) Miscomputes() error {
 }
 
 // tellStanding is for a new owner.
-func (h *Holder) tellStanding(o *owner, now clock.Time) {
-	if convicted := h.judgement.convicted; len(convicted) > 0 {
-		h.coder.Send(o.link, &wire.Convictions{Makers: convicted})
+func (h *Holder) tellStanding(o *owner) {
+	j := &h.judgement
+	if len(j.convicted) > 0 {
+		h.coder.Send(o.link, &wire.Convictions{Makers: j.convicted})
 	}
-	if h.probes.firstAnswer != 0 {
-		h.coder.Send(o.link, h.probes.precedent())
-	}
-	if h.config.Sample != nil {
-		h.coder.Send(o.link, &wire.Findings{Afresh: true})
-		for _, part := range h.judgement.findings.Since(wire.Docket{}) {
-			h.coder.Send(o.link, part)
-		}
-		h.coder.Send(o.link, h.judged(now))
+	if j.sheet != nil {
+		h.coder.Send(o.link, j.sheet.Answers(j.sheet.Book().Pages))
+		h.coder.Send(o.link, &wire.Judged{Standing: j.standing, First: true, Book: j.sheet.Book().Sum()})
 	}
 }
 
-func (h *Holder) judged(now clock.Time) *wire.Judged {
-	return &wire.Judged{Standing: h.judgement.standing, For: now - h.judgement.admittedAt, Specimen: h.probes.latest}
-}
-
-func (h *Holder) takeRuling(m *wire.Ruling, now clock.Time) error {
-	if h.config.Sample == nil || m.Standing > wire.Admitted {
+// takeCheckOrder takes an owner's messages about the book. None is for an engine that gets no made-up input.
+func (h *Holder) takeCheckOrder(s *link.Session, message wire.Message, now clock.Time) error {
+	sheet := h.judgement.sheet
+	if sheet == nil {
 		return codec.ErrMalformed
 	}
-	h.setStanding(m.Standing, now)
+	switch m := message.(type) {
+	case *wire.Ruling:
+		if m.Standing > wire.Admitted {
+			return codec.ErrMalformed
+		}
+		h.setStanding(m.Standing, now)
+	case *wire.Pages:
+		if !m.Book.Valid() {
+			return codec.ErrMalformed
+		}
+		h.takePages(s, m)
+	case *wire.Draft:
+		sheet.Draft()
+	case *wire.Check:
+		h.takeCheck(s, m, now)
+	}
+	h.actOnSheet(now)
 	return nil
 }
 
-func (h *Holder) takeFindings(m *wire.Findings) {
-	before := h.judgement.findings
-	h.judgement.findings = before.With(m.Docket)
-	for _, news := range h.judgement.findings.Since(before) {
-		h.tellOwners(news, nil)
+func (h *Holder) takePages(s *link.Session, m *wire.Pages) {
+	sheet := h.judgement.sheet
+	sheet.Learn(m)
+	// The owner has had no answer to a page that was final, and needs one if that has caught a process since.
+	urgent := slices.DeleteFunc(slices.Clone(m.Book.Pages), func(p book.Page) bool { return !p.Urgent() })
+	if answers := sheet.Answers(urgent); len(answers.List) > 0 {
+		h.coder.Send(s, answers)
+	}
+	if m.Whole {
+		lacking, _ := sheet.Book().Since(m.Book)
+		h.coder.Send(s, &wire.Pages{Book: lacking, Whole: true})
 	}
 }
 
-func (h *Holder) setStanding(standing wire.Standing, now clock.Time) {
+// actOnSheet tells owners the engine's new answers. It needs no owner to stop an engine that is beyond doubt wrong.
+func (h *Holder) actOnSheet(now clock.Time) {
 	j := &h.judgement
+	if j.standing == wire.Convicted {
+		return
+	}
+	if news := j.sheet.TakeNews(); news != nil {
+		h.tellOwners(news, nil)
+		if news.Failed != 0 {
+			h.takeConvictions(&wire.Convictions{Makers: j.instances}, now)
+		}
+	}
+	h.planProbe()
+}
+
+func (h *Holder) setStanding(standing wire.Standing, now clock.Time) {
+	j, p := &h.judgement, &h.probes
 	if standing <= j.standing {
 		return
 	}
-	if j.standing = standing; standing == wire.Admitted {
-		j.admittedAt, h.probes.took = now, h.config.Sample.Took
-		h.probes.notePace(h.config.Sample.Took, now)
-		h.putOffCheck(now)
-	} else {
+	switch j.standing = standing; standing {
+	case wire.Admitted: // the probes so far took no time from requests
+		p.took, p.paidAt, p.endedAt, p.calledAt = h.config.Sample.Took, now, now, now
+		p.notePace(p.took, now)
+		j.sheet.Admit()
+	case wire.KeptOut:
+		h.config.Logger.Error("this stage gets no work", "reason", ErrMiscomputes, "if_that_is_on_purpose", "see `baton book clear --help`")
+	default:
+		p.need = selfcheck.None
 		h.config.Logger.Error("this stage gets no work", "reason", ErrMiscomputes)
 	}
-	h.tellOwners(h.judged(now), nil)
+	h.tellOwners(&wire.Judged{Standing: standing}, nil)
 }
 
 // takeConvictions tells the owners first, so that they end the streams whose bindings it then drops.

@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/base/guard"
-	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/internal/book"
 	"fernhollow.example/baton/model"
 )
 
 // FirstInput is the seed of the input that every engine computes at its start.
-const FirstInput = 1
+const FirstInput = book.FirstSeed
 
 // probePositions is the length of a probe's prompt. It is short, since streams wait meanwhile.
 const probePositions = 7
@@ -23,12 +23,12 @@ const probePositions = 7
 const MaxPositions = probePositions + 1
 
 // Probe has an engine compute a few positions, the last of them by itself. Engines of an exact model give
-// the same digest for the same input.
+// the same digest for the same input. Stored books rely on that digest: see the format in package book.
 type Probe struct {
 	spec      model.Spec
 	stage     int
-	seed      uint64 // of the inputs, if the specimen has none
-	specimen  wire.Specimen
+	seed      uint64 // of the inputs
+	sampling  model.Sampling
 	positions int
 
 	rehearsal  *rehearsal
@@ -52,9 +52,8 @@ func (p *Probe) call(engine model.Engine) error {
 	if p.rehearsal == nil {
 		p.rehearsal = newRehearsal(engine, p.spec, p.stage)
 		p.rehearsal.random.Seed(p.seed, 0)
-		p.rehearsal.given = p.specimen.Inputs
 		count = min(max(p.positions-1, 1), p.rehearsal.promptLength())
-		p.generation = p.rehearsal.newGenerationWith(p.specimen.PromptLength, p.specimen.Sampling)
+		p.generation = p.rehearsal.newGenerationWith(p.positions-1, p.sampling)
 	}
 	from := p.generation.Position
 	output, err := p.rehearsal.run(count, p.generation)
@@ -88,17 +87,12 @@ type Sample struct {
 	// IgnoresSeed means that the answer does not depend on Sampling.Seed. Each probe then has a seed
 	// of its own, as a request does, since engines tell generations apart by it.
 	IgnoresSeed bool
-	// Replays means that the engine gets no made-up input, so it has shown nothing. See NewReplay.
-	Replays bool
 }
 
 // String is what the stage's record says of the sample, which may be nil.
 func (s *Sample) String() string {
-	switch {
-	case s == nil:
+	if s == nil {
 		return ""
-	case s.Replays:
-		return wire.Replays
 	}
 	return strconv.FormatUint(s.Answer, 16)
 }
@@ -106,20 +100,10 @@ func (s *Sample) String() string {
 // NewProbe returns a probe for the engine, of the input that a seed stands for.
 func (s *Sample) NewProbe(spec model.Spec, stage int, seed uint64) *Probe {
 	p := &Probe{spec: spec, stage: stage, seed: seed, positions: min(MaxPositions, spec.MaxPositions), sum: sha256.New()}
-	p.specimen.PromptLength, p.specimen.Sampling.Seed = p.positions-1, seed
-	if s.IgnoresSeed {
-		p.specimen.Sampling.Seed = rand.Uint64()
+	if p.sampling.Seed = seed; s.IgnoresSeed {
+		p.sampling.Seed = rand.Uint64()
 	}
 	return p
-}
-
-// NewReplay returns a probe that computes a request's first positions again, as a rebuild would.
-func NewReplay(spec model.Spec, stage int, specimen wire.Specimen) *Probe {
-	positions := max(len(specimen.Inputs)/spec.InBytes(stage), 1)
-	if stage == spec.Stages-1 { // or it need not choose any token
-		specimen.PromptLength = min(specimen.PromptLength, max(positions-1, 1))
-	}
-	return &Probe{spec: spec, stage: stage, specimen: specimen, positions: positions, sum: sha256.New()}
 }
 
 // TakeSample has an engine compute FirstInput.

@@ -84,7 +84,6 @@ type rehearsal struct {
 	stage  int
 	limits model.Limits
 	random *rand.PCG // of inputs; unlike rand.Rand, it gives the same in every release of Go
-	given  string    // inputs that are used up in place of made-up ones
 	states []model.State
 	took   []time.Duration // by each call
 }
@@ -134,10 +133,6 @@ func (r *rehearsal) run(count int, generations ...*model.Step) ([]byte, error) {
 
 func (r *rehearsal) inputs(count int) []byte {
 	in := make([]byte, count*r.spec.InBytes(r.stage))
-	if r.given != "" {
-		r.given = r.given[copy(in, r.given):]
-		return in
-	}
 	if r.stage == 0 {
 		for token := range slices.Chunk(in, model.TokenBytes) {
 			binary.LittleEndian.PutUint32(token, model.Token(r.random.Uint64()%uint64(min(tokens, r.spec.Vocabulary))))

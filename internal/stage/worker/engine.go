@@ -64,10 +64,7 @@ func prepare(order Order, lost func(cause error)) (prepared Prepared, err error)
 	if err != nil {
 		return prepared, fmt.Errorf("load stage %d: %w", stage, err)
 	}
-	if spec.Settings == "" && !order.WarmUp {
-		if !spec.Inexact {
-			prepared.Sample = &warmup.Sample{Replays: true}
-		}
+	if spec.RealInputOnly {
 		return prepared, nil
 	}
 	if watched, ok := prepared.Engine.(model.Watched); ok {
@@ -81,7 +78,7 @@ func prepare(order Order, lost func(cause error)) (prepared Prepared, err error)
 	case err != nil: // the input was made up, so only real requests can show that the engine is broken
 		order.Logger.Warn("the engine failed its warm-up, so its first requests may be slow", "error", err)
 	}
-	if !spec.Inexact || spec.Settings == "" { // with no Settings, only a sample can tell its weights apart
+	if !spec.Inexact || spec.Settings == "" && order.WarmUp { // with no Settings, only a sample can tell its weights apart
 		prepared.Sample = warmup.TakeSample(prepared.Engine, spec, stage)
 		if prepared.Sample.Answer == 0 && !spec.Inexact {
 			order.Logger.Warn("the engine fails on made-up input or does not repeat its answer, so it gets no work beside a peer that does")

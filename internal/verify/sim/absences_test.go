@@ -23,7 +23,7 @@ func TestDeadVotersShieldNoWrongMachine(t *testing.T) {
 	}
 }
 
-func TestAFaultThatNoAbsentVoterHasMetGetsNoWork(t *testing.T) {
+func TestAFaultThatNoAbsentMachineHasMetIsFoundByTheRest(t *testing.T) {
 	s := newChecked(t, 5, oneCheckedStage)
 	s.runFor(time.Second)
 	for _, p := range s.processes[3:5] {
@@ -31,16 +31,11 @@ func TestAFaultThatNoAbsentVoterHasMetGetsNoWork(t *testing.T) {
 	}
 	s.spoilSlyly(0)
 	s.runFor(5 * time.Second)
-	s.expectNoWrongAnswers()
-	s.runFor(40 * time.Second)
-	s.expectOut() // they might have backed it
-	s.joinChecked(5, false)
-	s.runFor(5 * time.Second)
 	s.expectOut(s.processes[0].name)
 	s.expectService()
 }
 
-func TestAVoteWaitsForNoVoterThatCannotTurnItRound(t *testing.T) {
+func TestNoConvictionWaitsForAMachineThatHasGone(t *testing.T) {
 	for name, leave := range map[string]func(*dispute){
 		"one is killed": func(d *dispute) { d.kill(d.sound[0]) },
 		"one of two is back": func(d *dispute) {
@@ -60,7 +55,7 @@ func TestAVoteWaitsForNoVoterThatCannotTurnItRound(t *testing.T) {
 	}
 }
 
-func TestAnAdjournmentCostsASoundStreamOnlyTime(t *testing.T) {
+func TestADisputeCostsASoundStreamOnlyTime(t *testing.T) {
 	for _, change := range []func(*setup){standbys, func(*setup) {}} {
 		s := newChecked(t, 5, change)
 		c := s.request(100, 3000)
@@ -146,7 +141,7 @@ func TestAStreamOfAnOutvotedMachineFailsWhileVotersAreAway(t *testing.T) {
 }
 
 func TestARestartClearsNoMachineThatWasConvictedAlone(t *testing.T) {
-	for kind, change := range map[string]func(*setup){"first answer": oneCheckedStage, "no other answer": oneCheckedStage, "specimen": replaying} {
+	for kind, change := range map[string]func(*setup){"first answer": oneCheckedStage, "no other answer": oneCheckedStage} {
 		for exit, leave := range map[string]func(*dispute){
 			"kill":  func(d *dispute) { d.kill(d.sound...) },
 			"drain": func(d *dispute) { d.sound[0].drain() },
@@ -164,6 +159,7 @@ func TestARestartClearsNoMachineThatWasConvictedAlone(t *testing.T) {
 				if kind == "no other answer" {
 					d.flaws[0].spares = func(seed uint32) bool { return !sparesFirstInput(seed) }
 				}
+				d.runUntil(time.Hour, func() bool { return d.wrong[0].guilt.outAt > 0 }) // each page has its turn
 				d.awaitConviction(d.wrong[0])
 				d.kill(d.wrong...)
 				d.runFor(5 * time.Second)
@@ -268,7 +264,7 @@ func (s *script) faultOnOneInput() func(seed uint32) bool {
 	}
 }
 
-func TestEveryGatewaySuspendsADisputedStage(t *testing.T) {
+func TestNoGatewayUsesADisputedMachine(t *testing.T) {
 	s := newChecked(t, 3, oneCheckedStage, func(s *setup) { s.gateways = 3 })
 	s.runFor(time.Second)
 	s.freezeFor(s.processes[2], betweenTurns, 15*time.Second)
@@ -347,7 +343,7 @@ func TestAFoundingVoterThatRestartsUnderAnotherNameIsBack(t *testing.T) {
 	}
 }
 
-func TestADeadVotersMinuteEndsWhileTheDirectoryIsDown(t *testing.T) {
+func TestAFaultIsFoundWhileTheDirectoryIsDown(t *testing.T) {
 	s := newChecked(t, 1, oneCheckedStage)
 	for replica := 1; replica < 4; replica++ {
 		s.joinChecked(replica, false)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -46,14 +45,4 @@ func TestAConvictionLiftsTheBarsThatRestOnIt(t *testing.T) {
 	}
 	s.awaitClients()
 	s.expect(countFailed(s.clients[1:]) == 0, "%d of 12 retries failed", countFailed(s.clients[1:]))
-}
-
-func TestASpecimenThatEndsAnEngineIsNotReplayedAgain(t *testing.T) {
-	s := newChecked(t, 5, replaying)
-	s.poison(s.newClient(0, 20, 20), 0, 0, crashes).task = exporting
-	s.runFor(20 * time.Second)
-	s.expect(s.exits == 1, "it ended %d processes", s.exits)
-	c := s.newClient(0, 10, 5)
-	s.runFor(time.Second)
-	s.expect(slices.Equal(c.request.Seen, c.want), "a good request has no answer: %v", c.err)
 }

@@ -10,18 +10,16 @@ import (
 // These tests are about what could hide a machine that computes wrongly.
 
 func TestASlowSpellPutsNoCheckOff(t *testing.T) {
-	for _, change := range []func(*setup){oneCheckedStage, replaying} {
-		s := newChecked(t, 3, change)
-		p := s.at(s.streaming(10), 0)
-		s.runFor(5 * time.Second)
-		p.engine.slowness = 1000
-		s.runFor(10 * time.Second)
-		p.engine.slowness = 0
-		s.runFor(5 * time.Second)
-		s.spoil(p, 1)
-		s.runFor(2500 * time.Millisecond)
-		s.expectOut(p.name)
-	}
+	s := newChecked(t, 3, oneCheckedStage)
+	p := s.at(s.streaming(10), 0)
+	s.runFor(5 * time.Second)
+	p.engine.slowness = 1000
+	s.runFor(10 * time.Second)
+	p.engine.slowness = 0
+	s.runFor(5 * time.Second)
+	s.spoil(p, 1)
+	s.runFor(2500 * time.Millisecond)
+	s.expectOut(p.name)
 }
 
 func TestManyMovesHideNoWrongMachine(t *testing.T) {
@@ -77,8 +75,8 @@ func TestASlowStartPutsNoIdleMachinesCheckOff(t *testing.T) {
 	for _, slowFor := range []time.Duration{time.Second, 15 * time.Second} {
 		s := newChecked(t, 3, oneCheckedStage, func(s *setup) { s.cost = 100 * time.Millisecond })
 		p, gateway := s.processes[0], s.gateway()
-		for until := s.now + slowFor; s.now < until; s.runFor(time.Second) { // as quick peers would ask
-			gateway.turn(func(now time.Duration) { gateway.owner.Advise(s.peerOf(p), &wire.Check{Seed: s.random.Uint64()}, now) })
+		for until := s.now + slowFor; s.now < until; s.runFor(time.Second) { // as after rebuilds that diverge
+			gateway.turn(func(now time.Duration) { gateway.owner.Advise(s.peerOf(p), &wire.Check{}, now) })
 		}
 		s.cost = time.Millisecond
 		s.runFor(30 * time.Second)

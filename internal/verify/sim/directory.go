@@ -27,6 +27,7 @@ type registry struct {
 	deal           cells.Deal
 	hidesDealsFrom *process
 	cuts           []*directoryCut
+	books          bookStore
 	granted        map[string][]*lease // all that there have been, which no wipe erases
 }
 
@@ -144,6 +145,7 @@ func (s *registry) startEmpty() {
 	// Incarnations are random numbers, so a later one may well be lower.
 	s.incarnation, s.epochs, s.grantsFrom = s.world.random.Uint64(), 0, s.world.now+s.world.lease
 	clear(s.leases)
+	s.books = newBookStore()
 	s.changed()
 }
 
@@ -183,6 +185,9 @@ func (p *process) readView(delay time.Duration) {
 		changes := p.view.update(&w.directory)
 		readAt, version := w.now, w.directory.changes
 		p.turn(func(now clock.Time) {
+			if !p.view.seen {
+				p.readBooks()
+			}
 			p.view.seen = true
 			p.court.Observe(changes, now)
 			if p.view.pending = false; w.now > readAt && (p.host == nil || w.directory.changes > version) {

@@ -29,10 +29,10 @@ type flaw struct {
 
 // guilt is what the simulator knows of one process's flaw.
 type guilt struct {
-	bound  map[uint64]bool // the generations that it has had a part in
-	probed map[uint32]bool // the seeds of its checks
-	served bool            // it has computed wrongly for a request
-	outAt  clock.Time      // when it lost a vote, or 0
+	bound      map[uint64]bool // the generations that it has had a part in
+	lastProbed uint32          // the seed of its latest check
+	served     bool            // it has computed wrongly for a request
+	outAt      clock.Time      // when it was shut out, or 0
 }
 
 func (g *guilt) note(generation uint64) {
@@ -42,11 +42,11 @@ func (g *guilt) note(generation uint64) {
 	g.bound[generation] = true
 }
 
-func (g *guilt) noteProbe(seed uint32) {
-	if g.probed == nil {
-		g.probed = map[uint32]bool{}
+func (p *process) noteProbe(seed uint32) {
+	if probed := &p.world.probed[p.info.Stage]; seed != p.guilt.lastProbed && !slices.Contains(*probed, seed) {
+		*probed = append(*probed, seed)
 	}
-	g.probed[seed] = true
+	p.guilt.lastProbed = seed
 }
 
 // miscompute gives a running stage a flaw, which shows always or now and then.
@@ -81,7 +81,7 @@ func (p *process) flaw() *flaw {
 func (e *engine) slip(seed uint32) uint32 {
 	p := e.process
 	if p.job == nil || p.job.Empty() {
-		p.guilt.noteProbe(seed)
+		p.noteProbe(seed)
 	}
 	f := p.flaw()
 	if f == nil || f.spares != nil && f.spares(seed) {
@@ -103,11 +103,6 @@ func (p *process) takeSample() *warmup.Sample {
 	if !p.world.checked {
 		return nil
 	}
-	if p.world.replays {
-		sample := &warmup.Sample{Replays: true}
-		p.info.Sample = sample.String()
-		return sample
-	}
 	sample := warmup.TakeSample(&p.engine, p.world.spec, p.info.Stage)
 	busy, idle := p.engine.elapsed()
 	sample.Took = (busy + idle) / time.Duration(p.engine.job.states)
@@ -123,9 +118,9 @@ func (p *process) noteStanding() {
 		p.guilt.outAt = 0
 	case p.guilt.outAt == 0:
 		p.guilt.outAt = w.now
-		w.say("%v has lost a vote", p)
+		w.say("%v is shut out", p)
 		if p.flaw() == nil && !w.mayOutvote(p) {
-			w.problem("%v computes rightly, and has lost a vote", p)
+			w.problem("%v computes rightly, and is shut out", p)
 		}
 	}
 }

@@ -139,8 +139,8 @@ func TestASilentMachineLetsNoWrongNewcomerIn(t *testing.T) {
 	s.after(10*time.Second, s.block(s.at(c, 0), s.gateway()))
 	s.runFor(6 * time.Second)
 	bad := s.joinChecked(9, true)
-	waits := func(h steer.HolderView) bool { return h.Name == bad.name && h.State == "suspect" && !h.Miscomputes }
-	s.expect(slices.ContainsFunc(s.gateway().owner.Holders(), waits), "before any vote, the view is %+v", s.gateway().owner.Holders())
+	s.runFor(wire.LongCall)
+	s.expectOut(bad.name)
 	s.runFor(10 * time.Second)
 	s.verdict()
 	s.expect(s.count(record.Bound, bad) == 0, "it got work while its only peer was out of reach")
@@ -193,6 +193,7 @@ func TestALoneReplicaServesUntilItChangesItsAnswer(t *testing.T) {
 	s.runFor(10 * time.Second)
 	s.expectService()
 	c := s.request(20, 3000)
+	s.awaitTokens(c, 1)
 	s.spoil(s.at(c, 1), 1)
 	s.expectMiscomputed(c)
 }
@@ -320,7 +321,7 @@ func TestChecksCostTheSameInAnyFleet(t *testing.T) {
 				messages := 0
 				s.overhear = func(m wire.Message) {
 					switch m.(type) {
-					case *wire.CheckDue, *wire.Check, *wire.Checked:
+					case *wire.Pages, *wire.Answers, *wire.Draft, *wire.Check, *wire.Checked:
 						messages++
 					}
 				}
@@ -343,7 +344,7 @@ func TestAnEngineRationsTheChecksThatItIsAskedFor(t *testing.T) {
 	const span = 2 * time.Minute
 	p, gateway := s.processes[0], s.gateway()
 	for s.now < span {
-		gateway.turn(func(now time.Duration) { gateway.owner.Advise(s.peerOf(p), &wire.Check{Seed: s.random.Uint64()}, now) })
+		gateway.turn(func(now time.Duration) { gateway.owner.Advise(s.peerOf(p), &wire.Check{}, now) })
 		s.runFor(20 * time.Millisecond)
 	}
 	const burst = 10 * 8 * time.Millisecond

@@ -80,104 +80,94 @@ var blameMutants = []policyMutant{
 
 var checksMutants = []policyMutant{
 	{"first answers", "TestANewcomerThatComputesWronglyGetsNoWork", []patch{
-		{"gateway/steer/entry.go", "return c.first != first.Answer", "return c.first != first.Answer && c.standing == wire.Admitted"},
+		{"gateway/steer/standings.go", "\tpage, refuted := c.refuting(pages)\n", "\tpage, refuted := c.refuting(nil)\n"},
+		{"gateway/steer/standings.go", "c.examined && c.pages >= b.inherited && ", ""},
 	}},
-	{"a loser needs backing", "TestAMachineThatWasKeptOutDoesNotWinByBeingLeftAlone", []patch{
-		{"gateway/steer/entry.go", "append(poll.Earlier, f.First)", "append(poll.Earlier, f.First)[:0]"},
+	{"the first answer wins a tie", "TestAMachineThatWasKeptOutDoesNotWinByBeingLeftAlone", []patch{
+		{"book/page.go", "Junior: !p.Blank() && p.answer(s.Digest).Digest == 0", "Junior: false"},
 	}},
-	{"stages keep the findings", "TestNoKillOrRestartOverturnsARuling", []patch{
-		{"stage/holder/standing.go", "findings.Since(wire.Docket{})", "findings.Since(h.judgement.findings)"},
+	{"more machines replace an answer", "TestMostMachinesOutvoteTheFirst", []patch{
+		{"book/page.go", "if p.Final() {\n\t\treturn p\n", "if !p.Blank() {\n\t\treturn p\n"},
 	}},
-	{"gateways keep the findings", "TestNoKillOrRestartOverturnsARuling", []patch{
-		{"gateway/steer/findings.go", "!c.findings.Contested && ", ""},
+	{"more processes of one machine do", "TestTwoProcessesOutnumberTheFirstOnTheirOnlyMachine", []patch{
+		{"book/page.go", "b.Processes > other.Processes", "false"},
 	}},
-	{"a drain ends the findings", "TestADrainOfEveryProcessMakesWayForOtherWeights", []patch{
-		{"gateway/steer/findings.go", "len(s.winners(stage, now)) == 0", "false"},
+	{"a final page", "TestNoNumberOfMachinesOverturnsAFinalPage", []patch{
+		{"book/page.go", "Quorum = 3", "Quorum = 30"},
 	}},
-	{"newcomers retake a failed exam", "TestNoKillOrRestartOverturnsARuling", []patch{
-		{"gateway/steer/entry.go", "l.suits(d) &&", "false &&"},
+	{"the eldest wins a tie", "TestTheElderOfTwoMachinesWinsATieOnAPageOfEither", []patch{
+		{"gateway/steer/books.go", "Eldest: l == eldest", "Eldest: eldest == nil && false"},
 	}},
-	{"neighbours fill a panel", "TestAWrongProcessIsOutvotedByItsNeighbours", []patch{
-		{"gateway/steer/exams.go", "(neighbours || ", "(neighbours && enough > panelSize || "},
+	{"stages keep the book", "TestAnyOneCopyOfTheBookKeepsAWrongMachineOut", []patch{
+		{"gateway/steer/checks.go", "b.inherit(b.With(m.Book))", ""},
 	}},
-	{"older peers are heard first", "TestAGatewayThatHasHeardNoPeerLetsNoWrongNewcomerIn", []patch{
-		{"gateway/steer/specimens.go", "&& peer.untold()", "&& false"},
+	{"the directory keeps the book", "TestAnyOneCopyOfTheBookKeepsAWrongMachineOut", []patch{
+		{"book/keeper/keeper.go", "!news || theirs.unreadable", "true || news"},
 	}},
-	{"a silent holder's first answer", "TestASilentMachineLetsNoWrongNewcomerIn", []patch{
-		{"gateway/steer/entry.go", "(stage, alive, present)", "(stage, present, present)"},
-		{"gateway/steer/entry.go", "s.knownFindings(stage)", "s.knownFindings(stage)[:0]"},
+	{"peers are heard first", "TestAnyOneCopyOfTheBookKeepsAWrongMachineOut", []patch{
+		{"gateway/steer/books.go", "return !l.conduct.told })", "return false })"},
 	}},
-	{"a newcomer's peers are asked at once", "TestAPeerIsAskedAlongWithANewcomer", []patch{
-		{"gateway/steer/exams.go", "if subject.conduct.awaitsEntry() && e.precedent.Answer != 0 {", "if false {"},
+	{"a newcomer is examined on what they tell", "TestAnyOneCopyOfTheBookKeepsAWrongMachineOut", []patch{
+		{"gateway/steer/standings.go", " && c.pages >= b.inherited", ""},
 	}},
-	{"a silent peer's earlier answer", "TestANewcomerDoesNotOutliveASilentPeer", []patch{
-		{"gateway/steer/entry.go", ", e.precedent)", ")"},
+	{"a newcomer's head start", "TestANewcomerAnswersPagesBeforeItGetsWork", []patch{
+		{"stage/selfcheck/selfcheck.go", "return s.entry > 0", "return false"},
+	}},
+	{"a restart answers the page that caught it", "TestARestartMustAnswerThePageThatCaughtIt", []patch{
+		{"gateway/steer/checks.go", "b.catch(seed)", ""},
+	}},
+	{"peers answer it again", "TestAPageThatCatchesOneMachineIsPutToAll", []patch{
+		{"stage/selfcheck/selfcheck.go", "s.again = p.Seed", ""},
+	}},
+	{"that page is stored at once", "TestARestartMustAnswerThePageThatCaughtIt", []patch{
+		{"gateway/steer/books.go", "s.config.BookCaught()", ""},
+	}},
+	{"a failed draft becomes a page", "TestAMachineThatFailsOnItsOwnDraftLeavesAPageForItsRestart", []patch{
+		{"book/book.go", "!page.equal(Page{})", "!page.Blank()"},
 	}},
 	{"checks while it runs", "TestAMachineThatGoesWrongIsFoundAndItsStreamsFail", []patch{
-		{"stage/holder/probes.go", "h.coder.Send(o.link, &wire.CheckDue{Specimen: p.latest})", ""},
+		{"stage/holder/holder.go", "h.beginDueCheck(now)", "if h.judgement.standing != wire.Admitted {\n\t\th.beginDueCheck(now)\n\t} else {\n\t\th.probes.need = 0\n\t}"},
 	}},
-	{"a changed answer", "TestAMachineThatGoesWrongIsFoundAndItsStreamsFail", []patch{
-		{"gateway/steer/exams.go", "differ(m.Answer, t.answer) || m.Changed", "false"},
+	{"a changed answer", "TestALoneReplicaServesUntilItChangesItsAnswer", []patch{
+		{"stage/selfcheck/selfcheck.go", "case earlier != 0 && digest != earlier:", "case false:"},
 	}},
-	{"fresh inputs", "TestAFlawThatTheFirstInputMissesIsOutvoted", []patch{
-		{"gateway/steer/exams.go", "seed: s.config.Random.Uint64()", "seed: 1"},
+	{"more pages than the first", "TestAFlawThatTheFirstInputMissesIsOutvoted", []patch{
+		{"gateway/steer/books.go", "s.askForDrafts(b, holders, now)", ""},
 	}},
-	{"a slow peer has no vote", "TestASlowPeerKeepsNoDisputedMachineAtWork", []patch{
-		{"gateway/steer/disputes.go", " && (t.answer != 0 || !e.late(now))", ""},
+	{"a calm fleet writes nothing", "TestAFleetOfAnySizeWritesItsBookOnce", []patch{
+		{"book/page.go", "joined.Answers, joined.Erasures = p.Answers, p.Erasures", ""},
+		{"book/page.go", "if p.Final() {\n\t\treturn p\n\t}", ""},
+		{"gateway/steer/books.go", "if page.Final() {", "if false {"},
 	}},
-	{"a tie waits for a silent machine", "TestATieWaitsForAMachineThatIsAway", []patch{
-		{"gateway/steer/disputes.go", "return l.conduct.lost })", "return true })"},
+	{"a dissenter repeats old pages", "TestANewPageConvictsNobodyBeforeBothSidesHaveRepeatedOldOnes", []patch{
+		{"stage/selfcheck/selfcheck.go", "Thorough = 8", "Thorough = 1"},
 	}},
-	{"a vote waits for a lost machine", "TestMachinesWithOneFaultDoNotWinWhileSoundOnesAreAway", []patch{
-		{"gateway/steer/view.go", "s.checks.noteLost(l, now)", ""},
+	{"so does the winner", "TestTheWinnerOfATieIsCheckedBeforeTheLoserIsConvicted", []patch{
+		{"gateway/steer/standings.go", "peer.conduct.checkedAt < c.refutedAt", "false"},
 	}},
-	{"a new gateway waits for absent voters", "TestMachinesWithOneFaultDoNotWinWhileSoundOnesAreAway", []patch{
-		{"gateway/steer/disputes.go", "now-c.metAt < examTime", "false"},
+	{"a wrong writer's pages are erased", "TestAWrongWritersPagesKeepNoSoundMachineOutOnceItHasLost", []patch{
+		{"book/book.go", "old != 0 && after.Outnumbers(old)", "old != 0 && false"},
 	}},
-	{"a drained voter has a say", "TestMachinesWithOneFaultDoNotWinWhileSoundOnesAreAway", []patch{
-		{"gateway/steer/findings.go", " && !l.conduct.lost {", " && !l.conduct.lost && !l.Leaving {"},
+	{"so are those from after a fault", "TestPagesThatAMachineWroteAfterItWentWrongBindNoSuccessor", []patch{
+		{"gateway/steer/checks.go", "p.Seed > seed && ", "false && "},
 	}},
-	{"the reference", "TestMachinesThatHaveGoneStillOutvoteAWrongPair", []patch{
-		{"gateway/steer/exams.go", "s.offerReference(e, now)", ""},
+	{"a slow peer is not waited for", "TestAMachineThatIsOutnumberedOnANewPageDoesNotWaitForASlowOne", []patch{
+		{"gateway/steer/standings.go", "now-c.refutedAt < wire.LongCall", "true"},
 	}},
-	{"a minority computes the reference", "TestMachinesThatHaveGoneStillOutvoteAWrongPair", []patch{
-		{"gateway/steer/exams.go", "Right.Machines/2", "Right.Machines*0"},
+	{"a tie waits for a silent machine", "TestATieOnANewPageWaitsForAMachineThatIsSilent", []patch{
+		{"gateway/steer/standings.go", "\treturn brief\n", "\treturn true\n"},
 	}},
-	{"a reference from the start", "TestDeadVotersShieldNoWrongMachine", []patch{
-		{"gateway/steer/entry.go", "s.seekReference(stage)", ""},
-	}},
-	{"a restart under another name", "TestAVoterThatRestartsUnderAnotherNameIsBack", []patch{
-		{"gateway/steer/findings.go", "restarted := v.exited", "restarted := false"},
-	}},
-	{"an exit starts a voter's minute", "TestADeadVotersMinuteEndsWhileTheDirectoryIsDown", []patch{
-		{"gateway/steer/verdicts.go", "s.checks.noteLost(l, now)", ""},
-	}},
-	{"a refused replacement", "TestARefusedReplacementStartsNoDispute", []patch{
-		{"gateway/steer/entry.go", "loses(l) && !s.refused(l)", "loses(l)"},
-	}},
-	{"an earlier reference", "TestAnAnswerToAnEarlierReferenceConvictsNobody", []patch{
-		{"gateway/steer/reference.go", "if t.referenceSeed != s", "if t.referenceSeed == 0 && 0 != s"},
-	}},
-	{"defying the reference is a dispute", "TestAPairThatDefiesTheReferenceGetsNoWorkWhileVotersAreAway", []patch{
-		{"gateway/steer/exams.go", " || slices.ContainsFunc(answered, s.defiesReference)", ""},
-	}},
-	{"a convict has no ration", "TestAThirdMachineOverturnsEveryRulingOfAWrongOne", []patch{
-		{"stage/holder/probes.go", "overspent && h.judgement.standing == wire.Admitted", "overspent && true"},
-	}},
-	{"no work during an adjournment", "TestADisputedMachineGetsNoWorkWhileVotersAreAway", []patch{
-		{"gateway/steer/disputes.go", "s.adjourn(e, poll, now)", ""},
-	}},
-	{"an adjournment ends doubtful streams", "TestAStreamOfAnOutvotedMachineFailsWhileVotersAreAway", []patch{
-		{"gateway/steer/adjournments.go", "s.Doubt(&t.peer, now)", ""},
-	}},
-	{"any conviction keeps the findings", "TestARestartClearsNoMachineThatWasConvictedAlone", []patch{
-		{"gateway/steer/standings.go", "s.checks.noteConvicted(l)", ""},
+	{"a refused replacement", "TestARefusedReplacementSignsNothing", []patch{
+		{"gateway/steer/books.go", "slices.DeleteFunc(slices.Clone(holders), s.refused)", "slices.Clone(holders)"},
 	}},
 	{"a convict breaks a tie", "TestAThirdMachineSettlesATieThatTheSoundOneLost", []patch{
-		{"gateway/steer/disputes.go", "evenIfOut && out", "false && out"},
+		{"gateway/steer/books.go", "(shares(l) || slices.ContainsFunc(holders, shares))", "shares(l)"},
+	}},
+	{"a clearing", "TestOnlyAClearingMakesWayForWeightsThatHaveLost", []patch{
+		{"book/book.go", "case other.Edition > b.Edition, ", "case "},
 	}},
 	{"a departed maker's prefixes end", "TestAWrongPrefixEndsThoughItsMachineWasNeverCaught", []patch{
-		{"gateway/steer/standings.go", "s.sweepDeparted(now)", ""},
+		{"gateway/steer/checks.go", "s.sweepDeparted(now)", ""},
 	}},
 	{"a departed maker's prefixes do not return", "TestAWrongPrefixEndsThoughItsMachineWasNeverCaught", []patch{
 		{"stage/holder/cache.go", "if h.uncacheable(b.makers) &&", "if false &&"},
@@ -212,7 +202,7 @@ var checksMutants = []policyMutant{
 		{"gateway/owner/makers.go", "others = append(others, m.id)", ""},
 	}},
 	{"stages remember convictions", "TestAWrongAnswerCannotBeResumedEvenAtANewGateway", []patch{
-		{"stage/holder/standing.go", "len(convicted) > 0", "len(convicted) < 0"},
+		{"stage/holder/standing.go", "len(j.convicted) > 0", "false"},
 	}},
 	{"makers of stored turns", "TestTurnsThatCameFromAMachineAreDroppedEverywhere", []patch{
 		{"stage/holder/standing.go", "c.Makers = makers;", "c.Makers = nil;"},
@@ -221,9 +211,9 @@ var checksMutants = []policyMutant{
 		{"stage/holder/standing.go", "c.InSum != inSum", "false"},
 	}},
 	{"the share of checks", "TestAnEngineRationsTheChecksThatItIsAskedFor", []patch{
-		{"stage/holder/probes.go", "p.paidAt-now > p.mostDebt()", "false"},
+		{"stage/holder/probes.go", "p.paidAt-now > p.mostDebt() && ", "false && "},
 	}},
 	{"checks of an idle engine", "TestASlowStartPutsNoIdleMachinesCheckOff", []patch{
-		{"stage/holder/probes.go", "min(p.paidAt, now+p.mostDebt())", "p.paidAt"},
+		{"stage/holder/probes.go", "return min(at, p.calledAt+maxIdle)", "return at"},
 	}},
 }

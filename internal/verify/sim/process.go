@@ -62,6 +62,7 @@ type process struct {
 	callEndsAt clock.Time
 	owner      *steer.Gateway // nil in a stage
 	view       view
+	library    library
 	court      *jury.Court
 	folderLost bool // no later gateway can learn of its exit
 	life            // its present instance
@@ -141,10 +142,11 @@ func (w *world) startGateway(index int) *process {
 	}
 	p.owner = steer.New(steer.Config{
 		Spec: w.spec, Permit: w.permit, Standby: w.standby, MaxGenerations: cmp.Or(w.maxGenerations, 1000), ByName: !w.regroups, CellSize: w.cellSize,
-		Random: w.random, Audit: p, Logger: quiet, ClockStart: w.now - p.clock(),
+		Random: w.random, Audit: p, Logger: quiet, ClockStart: w.now - p.clock(), BookCaught: p.storeBooksSoon,
 	})
 	p.info.Series = p.owner.Series()
 	p.machine, p.view.told = p.owner, map[string]lease{}
+	p.keepBooks()
 	p.openCourt()
 	p.begin(false)
 	p.refreshView()

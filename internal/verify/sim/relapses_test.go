@@ -30,7 +30,7 @@ func restartLoserWithGateway(t *testing.T, change func(*setup)) (d *dispute, gat
 }
 
 func TestANewGatewayHearsALosersPeersBeforeItAdmitsIt(t *testing.T) {
-	for kind, change := range map[string]func(*setup){"exam": oneCheckedStage, "specimen": replaying} {
+	for kind, change := range map[string]func(*setup){"exam": oneCheckedStage} {
 		for _, late := range []time.Duration{50 * time.Millisecond, 800 * time.Millisecond, 10 * time.Second} {
 			t.Run(fmt.Sprint(kind, late), func(t *testing.T) {
 				d, gateway := restartLoserWithGateway(t, change)
@@ -55,18 +55,17 @@ func TestAStageThatIsNeverReachedKeepsANewFleetOutOnlyForAMinute(t *testing.T) {
 	s.expectService()
 }
 
-// Nothing that the gateway can reach remembers the vote, as in TestARestartOfTheGatewaysTooMakesWayForWeightsThatHaveLost.
-func TestKnownALoserOutlastsAllThatRememberItsVote(t *testing.T) {
+func TestALoserDoesNotOutlastAllThatSawItLose(t *testing.T) {
 	d, _ := restartLoserWithGateway(t, oneCheckedStage)
 	for _, p := range d.sound {
 		d.freezeFor(p, betweenTurns, 15*time.Second)
 	}
-	known.Fails(t, "loser-outlasts-its-witnesses", atMost("wrong answers", d.wrongAnswers(), 0))
+	d.expectNoWrongAnswers()
 	d.expectRulingsStand()
 }
 
 func TestAWrongProcessDoesNotSucceedAStageThatHasCrashed(t *testing.T) {
-	for kind, change := range map[string]func(*setup){"first answer": oneCheckedStage, "specimen": replaying} {
+	for kind, change := range map[string]func(*setup){"first answer": oneCheckedStage} {
 		for _, machines := range []int{1, 3} {
 			for _, silent := range []bool{false, true} {
 				t.Run(fmt.Sprint(kind, machines, silent), func(t *testing.T) {
@@ -106,14 +105,13 @@ func TestAStagesOnlyMachineIsComparedWithItsEarlierAnswers(t *testing.T) {
 	d.expectService()
 }
 
-// Nothing tells it from the new weights of TestADrainOfEveryProcessMakesWayForOtherWeights.
-func TestKnownAWrongProcessSucceedsAStageThatWasDrained(t *testing.T) {
+func TestAWrongProcessDoesNotSucceedAStageThatWasDrained(t *testing.T) {
 	d := &dispute{script: newChecked(t, 1, oneCheckedStage)}
 	d.runFor(5 * time.Second)
 	d.drain(d.processes[0])
 	d.runFor(10 * time.Second)
 	d.joinChecked(0, true)
-	known.Fails(t, "wrong-engine-takes-sound-name", atMost("wrong answers", d.wrongAnswers(), 0))
+	d.expectNoWrongAnswers()
 }
 
 // With no directory, a dead stage stays in a gateway's saved view.
@@ -144,41 +142,42 @@ func TestAPeerThatIsOutOfReachDelaysNoSuccessorOfOneThatWasHeard(t *testing.T) {
 	d.expectOneServes()
 }
 
-// Here it is the earlier answers that were wrong.
-func TestAMachineThatChangedItsAnswerKeepsNoOtherOut(t *testing.T) {
-	d := &dispute{script: newChecked(t, 0, oneCheckedStage)}
-	d.spoilSteadily()
-	first := d.joinChecked(0, false)
-	d.runFor(30 * time.Second)
-	d.flaws[0].spares = func(uint32) bool { return true }
-	d.awaitConviction(first)
-	d.drain(first)
-	d.runFor(10 * time.Second)
-	d.sound = []*process{d.joinChecked(1, false)}
-	d.runFor(5 * time.Second)
-	d.expectRulingsStand()
-	d.expectService()
-	d.sound = append(d.sound, d.joinChecked(0, false))
-	d.runFor(5 * time.Second)
-	d.expectRulingsStand()
+func TestAMachineThatHasRecoveredGetsBackIn(t *testing.T) {
+	for _, age := range []time.Duration{5 * time.Second, time.Hour} {
+		for _, replica := range []int{0, 1} {
+			d := &dispute{script: newChecked(t, 1, oneCheckedStage)}
+			d.runFor(age)
+			d.spoilSteadily()
+			d.awaitConviction(d.processes[0])
+			d.flaws = nil
+			d.drain(d.processes[0])
+			d.runFor(10 * time.Second)
+			d.joinChecked(replica, false)
+			d.runFor(10 * time.Minute)
+			d.expectOut()
+			d.expectService()
+		}
+	}
 }
 
 // Nothing tells it from the wrong restart of TestAStagesOnlyMachineIsComparedWithItsEarlierAnswers.
-func TestKnownAMachineThatHasRecoveredIsHeldToItsWrongAnswer(t *testing.T) {
-	d := &dispute{script: newChecked(t, 0, oneCheckedStage)}
-	d.spoilSteadily()
-	d.sound = []*process{d.joinChecked(0, false)}
-	d.runFor(30 * time.Second)
-	d.flaws[0].spares = func(uint32) bool { return true }
-	d.awaitConviction(d.sound[0])
-	d.drain(d.sound...)
-	d.runFor(10 * time.Second)
-	d.startAgain(d.sound)
-	known.Fails(t, "brief-fault-bars-own-machine", atMost("sound machines that are out", len(d.out()), 0))
-	d.drain(d.sound...)
-	d.runFor(10 * time.Second)
-	d.crash(d.gateway(), betweenTurns, false, false)()
-	d.runFor(10 * time.Second)
-	d.startAgain(d.sound)
-	d.expectService()
+func TestKnownAMachineThatWasWrongAloneFromItsStartKeepsASoundOneOut(t *testing.T) {
+	for _, remedy := range []func(*dispute){func(d *dispute) { d.clearBook() }, func(d *dispute) { d.joinChecked(2, false) }} {
+		for _, replica := range []int{0, 1} {
+			d := &dispute{script: newChecked(t, 0, oneCheckedStage)}
+			d.spoilSteadily()
+			first := d.joinChecked(0, false)
+			d.runFor(30 * time.Second)
+			d.flaws[0].spares = func(uint32) bool { return true }
+			d.awaitConviction(first)
+			d.drain(first)
+			d.runFor(10 * time.Second)
+			d.joinChecked(replica, false)
+			known.Fails(t, "lone-signer-bars-sound-machine", atMost("sound machines that are out", len(d.out()), 0))
+			remedy(d)
+			d.runFor(time.Minute)
+			d.expectOut()
+			d.expectService()
+		}
+	}
 }

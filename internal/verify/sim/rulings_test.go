@@ -31,8 +31,6 @@ func eachDispute(t *testing.T, play func(d *dispute)) {
 		{"first answer", flaw{share: 1}, oneCheckedStage},
 		{"no first answer", flaw{share: 0.9}, oneCheckedStage},
 		{"exam", flaw{share: 1, spares: sparesFirstInput}, oneCheckedStage},
-		{"specimen", flaw{share: 1}, replaying},
-		{"no answer to a specimen", flaw{share: 0.9}, replaying},
 	} {
 		for _, sizes := range [][2]int{{1, 1}, {2, 2}, {3, 2}} {
 			t.Run(fmt.Sprint(kind.name, sizes), func(t *testing.T) {
@@ -134,65 +132,36 @@ func (d *dispute) expectOneServes() {
 	d.expect(slices.ContainsFunc(holders, func(h steer.HolderView) bool { return h.State == "serving" }), "the view is %+v", holders)
 }
 
-func TestARestartOfTheGatewaysTooMakesWayForWeightsThatHaveLost(t *testing.T) {
+func TestOnlyAClearingMakesWayForWeightsThatHaveLost(t *testing.T) {
 	eachDispute(t, func(d *dispute) {
 		d.drain(slices.Concat(d.sound, d.wrong)...)
 		d.runFor(10 * time.Second)
 		d.crash(d.gateway(), betweenTurns, false, false)()
 		d.runFor(10 * time.Second)
 		d.startAgain(d.wrong[:1])
+		d.expectOut(d.wrong[0].name)
+		d.clearBook()
 		d.expectOut()
 		d.expectOneServes()
 	})
 }
 
-func TestADrainOfEveryProcessMakesWayForOtherWeights(t *testing.T) {
-	for kind, change := range map[string]func(*setup){"first answer": oneCheckedStage, "specimen": replaying} {
-		for _, outage := range []bool{false, true} {
-			t.Run(fmt.Sprint(kind, ", directory down: ", outage), func(t *testing.T) {
-				d := &dispute{script: newChecked(t, 3, change)}
-				d.sound = slices.Clone(d.processes[:3])
-				d.request(20, 10)
-				d.runFor(5 * time.Second)
-				restore := func() {}
-				if outage {
-					restore = d.directory.outage()
-				}
-				d.drain(d.sound...)
-				d.runFor(10 * time.Second)
-				d.spoil(d.sound[0], 1)
-				d.restart(d.sound[0])
-				d.runFor(10 * time.Second)
-				d.expectOneServes()
-				restore()
-				d.runFor(10 * time.Second)
-				d.expectOneServes()
-			})
-		}
-	}
-}
-
-// The refusal tells the operator to drain the old stage in place of that.
-func TestARefusedReplacementStartsNoDispute(t *testing.T) {
+// Two refused replacements would otherwise outnumber the stage that they came to replace.
+func TestARefusedReplacementSignsNothing(t *testing.T) {
 	d := &dispute{script: newChecked(t, 1, oneCheckedStage)}
 	old := d.processes[0]
 	d.runFor(time.Second)
+	d.joinChecked(1, true)
 	d.spoil(old, 1)
 	refused := d.startStage(0, 0, "", true)
-	d.flaws = nil
+	refused.info.Host, d.flaws = "elsewhere", d.flaws[:1]
 	d.runFor(100 * time.Millisecond)
-	d.expect(refused.holder.Miscomputes() != nil, "no gateway has seen the replacement")
-	d.kill(refused)
-	d.runFor(5 * time.Second)
-	d.drain(old)
-	d.runFor(10 * time.Second)
-	d.joinChecked(1, true)
-	d.expectOneServes()
+	d.expect(refused.holder.Miscomputes() != nil && old.holder.Miscomputes() == nil, "%q are out", d.out())
 }
 
 func TestAMinorityWinsNoExamWhileTheRestAreAway(t *testing.T) {
 	s := newChecked(t, 5, oneCheckedStage)
-	s.runFor(time.Second)
+	s.runFor(someWriting)
 	for i := range 2 {
 		s.freezeFor(s.processes[3+i], betweenTurns, 10*time.Second)
 		s.spoilSlyly(i)
@@ -203,7 +172,7 @@ func TestAMinorityWinsNoExamWhileTheRestAreAway(t *testing.T) {
 }
 
 func TestAPausedMachineLetsNoWrongNewcomerIn(t *testing.T) {
-	for _, change := range []func(*setup){oneCheckedStage, replaying} {
+	for _, change := range []func(*setup){oneCheckedStage} {
 		s := newChecked(t, 1, change)
 		s.request(20, 10)
 		s.runFor(3 * time.Second)

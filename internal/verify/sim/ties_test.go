@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"maps"
+	"slices"
 	"testing"
 	"time"
 )
@@ -14,20 +14,17 @@ func (s *script) spoilSteadily() {
 	s.flaws = append(s.flaws, flaw{share: 1, spares: sparesFirstInput})
 }
 
-// spoilSlyly gives some machines a flaw that only their peers' fresh answers can show.
+// spoilSlyly gives some machines the same flaw. It spares the stage's first eight inputs, or all so far if those are fewer.
 func (s *script) spoilSlyly(replicas ...int) {
-	spares := s.sparesEarlierInputs()
+	spared := slices.Clone(s.probed[0][:min(len(s.probed[0]), 8)])
 	for _, replica := range replicas {
-		s.flaws = append(s.flaws, flaw{replica: replica, share: 1, spares: spares})
+		s.flaws = append(s.flaws, flaw{replica: replica, share: 1, spares: func(seed uint32) bool { return slices.Contains(spared, seed) }})
 	}
 }
 
 func (s *script) sparesEarlierInputs() func(seed uint32) bool {
-	earlier := map[uint32]bool{}
-	for _, p := range s.processes {
-		maps.Copy(earlier, p.guilt.probed)
-	}
-	return func(seed uint32) bool { return earlier[seed] }
+	earlier := slices.Clone(s.probed[0])
+	return func(seed uint32) bool { return slices.Contains(earlier, seed) }
 }
 
 func TestATieWaitsForAMachineThatIsAway(t *testing.T) {

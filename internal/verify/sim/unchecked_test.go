@@ -24,8 +24,13 @@ func TestNoPrefixOutlivesAMachineThatWentWrongAfterItsLastCheck(t *testing.T) {
 	for name, exit := range exits {
 		for _, tokens := range []int{30, 1000} {
 			t.Run(fmt.Sprint(name, tokens), func(t *testing.T) {
-				s := newChecked(t, 2, standbys, cachesForLong)
-				s.awaitCheck(s.processes[0])
+				s := newChecked(t, 2, standbys, cachesForLong, func(s *setup) { s.cost, s.stepDelay = 400*time.Microsecond, time.Millisecond })
+				s.runFor(5 * time.Minute) // the book is then written, and checks are a second apart
+				s.awaitCheck(s.processes[s.stages])
+				for i, began := 0, time.Duration(0); s.now-began > 520*time.Millisecond; i++ { // until both are far from their next
+					began = s.now
+					s.awaitCheck(s.processes[i%2*s.stages])
+				}
 				c := s.request(300, tokens)
 				bad := s.at(c, 0)
 				s.spoil(bad, 1)
@@ -51,7 +56,9 @@ func TestAPrefixOutlivesAMachineThatPassedACheckAfterIt(t *testing.T) {
 	c := s.request(300, 30)
 	maker := s.at(c, 0)
 	s.awaitClients()
-	s.awaitCheck(maker)
+	for range 3 { // a draft and its repeat show nothing
+		s.awaitCheck(maker)
+	}
 	s.crash(maker, betweenTurns, false, false)
 	s.runFor(100 * time.Millisecond)
 	next := s.askAbout(c, 300, 5)

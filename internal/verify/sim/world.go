@@ -42,7 +42,6 @@ type setup struct {
 	cost                       time.Duration // of one position
 	unwarmed                   bool          // engines have had no warm-up
 	checked                    bool          // engines are compared with their peers
-	replays                    bool          // on the starts of requests, and not on made-up input
 	latency                    time.Duration // the most that a frame takes, with no fault
 	vouches                    bool          // the transport can tell that a process has exited
 	hosts                      int           // if set, a replica's stages are spread over so many machines
@@ -95,7 +94,8 @@ type world struct {
 	clients   []*client
 	poisons   []*poison
 	flaws     []flaw
-	garbage   *poison // if set, a flaw's outputs are notANumber, which is this poison to the next stage
+	probed    [][]uint32 // by stage: the sampling seeds of checks, the oldest first
+	garbage   *poison    // if set, a flaw's outputs are notANumber, which is this poison to the next stage
 	counts    counts
 	reached   situations
 	keys      uint64 // the last that a heartbeat was given
@@ -143,6 +143,8 @@ func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
 		},
 	}
 	w.directory = registry{world: w, incarnation: 1, leases: map[string]*lease{}, granted: map[string][]*lease{}}
+	w.directory.books = newBookStore()
+	w.probed = make([][]uint32, s.stages)
 	w.network = network{world: w}
 	w.counts.stepped, w.failedCalls, w.successions = map[uint64]int{}, map[uint32]int{}, map[succession]bool{}
 	w.requested, w.cellOf = map[uint32]bool{}, map[uint64]int{}

@@ -1,13 +1,11 @@
 package worker_test
 
 import (
-	"errors"
 	"log/slog"
 	"testing"
 
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/stage/worker"
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
 
@@ -31,26 +29,16 @@ func (c constant) Run(batch []model.Step) error {
 	return nil
 }
 
-// A move compares the two records, and nothing else that the engines compute, before it drains the holder.
-func TestKnownAWrongEngineThatGetsNoMadeUpInputMayReplaceASoundOne(t *testing.T) {
-	replace := func(warmUp bool) error {
-		recordOf := func(m constant) roster.Info {
-			prepared, err := worker.Load(t.Context(), worker.Order{Model: m, Spec: m.Spec(), WarmUp: warmUp, Logger: slog.New(slog.DiscardHandler)})
-			if err != nil {
-				t.Fatal(err)
-			}
-			return roster.Info{Sample: prepared.Sample.String()}
+// A move compares the two records before it drains the holder.
+func TestAWrongEngineWithNoSettingsMayNotReplaceASoundOne(t *testing.T) {
+	recordOf := func(m constant) roster.Info {
+		prepared, err := worker.Load(t.Context(), worker.Order{Model: m, Spec: m.Spec(), Logger: slog.New(slog.DiscardHandler)})
+		if err != nil {
+			t.Fatal(err)
 		}
-		if recordOf(1).Contradicts(recordOf(1)) {
-			t.Error("a sound engine is refused")
-		}
-		if !recordOf(1).Contradicts(recordOf(2)) {
-			return errors.New("an engine that gives other tokens may take the name")
-		}
-		return nil
+		return roster.Info{Sample: prepared.Sample.String()}
 	}
-	if err := replace(true); err != nil {
-		t.Errorf("with made-up input, %v", err)
+	if sound := recordOf(1); sound.Contradicts(recordOf(1)) || !sound.Contradicts(recordOf(2)) {
+		t.Error("a sound engine is refused, or one that gives other tokens may take the name")
 	}
-	known.Fails(t, "unchecked-engine-replaces-sound-one", replace(false))
 }

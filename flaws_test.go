@@ -11,22 +11,19 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/book/keeper"
 	"fernhollow.example/baton/model"
 )
 
-// These models have no Settings and their stages no WarmUp, so their engines may rely on real input.
-
-// counting adds 1 and a slip to its input at each of two stages. It fails the test on input that is not from countUp.
-func counting(t *testing.T, slip func(stage int) uint32) scripted {
-	return scripted{2, func(stage int, step *model.Step) {
+// counting adds 1 and a slip to its input at each of two stages.
+func counting(slip func(stage int) uint32) checked {
+	return checked{scripted{2, func(stage int, step *model.Step) {
 		time.Sleep(200 * time.Microsecond)
-		if first := step.Token(0); step.Position == 0 && (first < 100 || first > 120) {
-			t.Errorf("stage %d got the made-up input %d", stage, first)
-		}
 		for i := range step.Count {
 			step.Output(i)[0] = step.Input(i)[0] + 1 + byte(slip(stage))
 		}
-	}}
+	}}}
 }
 
 // countUp runs some requests at once, and returns how many completed with right tokens, and with wrong ones.
@@ -61,8 +58,8 @@ func countUp(t *testing.T, gateway *baton.Gateway, requests, length int) (right,
 	return right, wrong
 }
 
-func (c *cluster) startMachine(t *testing.T, replica int, slip func(stage int) uint32) (stages [2]*baton.Stage) {
-	c.model, c.node.Host = counting(t, slip), fmt.Sprint("host", replica)
+func (c *cluster) startMachine(replica int, slip func(stage int) uint32) (stages [2]*baton.Stage) {
+	c.model, c.node.Host = counting(slip), fmt.Sprint("host", replica)
 	for stage := range stages {
 		stages[stage] = c.startStage(baton.StageConfig{Stage: stage, Replica: replica})
 	}
@@ -80,7 +77,7 @@ func slipsAt(flawed int, when *atomic.Bool) func(int) uint32 {
 	}
 }
 
-func TestAWrongMachineIsFoundWithNoMadeUpInput(t *testing.T) {
+func TestAWrongMachineOfAModelWithNoSettingsIsFound(t *testing.T) {
 	t.Parallel()
 	for _, when := range []string{"joins", "starts with its peers", "goes wrong"} {
 		for flawed := range 2 {
@@ -94,19 +91,19 @@ func TestAWrongMachineIsFoundWithNoMadeUpInput(t *testing.T) {
 
 func findWrongMachine(t *testing.T, flawed int, when string) {
 	t.Helper()
-	c := newClusterOf(t, counting(t, never), 0)
-	c.startMachine(t, 0, never)
-	c.startMachine(t, 1, never)
+	c := newClusterOf(t, counting(never), 0)
+	c.startMachine(0, never)
+	c.startMachine(1, never)
 	gateway := c.startGateway(baton.GatewayConfig{})
 	if when == "joins" {
 		countUp(t, gateway, 1, 2)
 	}
 	var slips atomic.Bool
 	slips.Store(when != "goes wrong")
-	bad := c.startMachine(t, 2, slipsAt(flawed, &slips))
+	bad := c.startMachine(2, slipsAt(flawed, &slips))
 	eventually(t, 10*time.Second, "the machine's sound stage is ready", func() bool { return bad[1-flawed].Ready() == nil })
 	right, wrong := countUp(t, gateway, 60, 100)
-	if wrong > 0 || right < 60 && when != "starts with its peers" {
+	if wrong > 0 || right < 60 {
 		t.Errorf("of 60 answers, %d are right and %d wrong", right, wrong)
 	}
 	slips.Store(true)
@@ -119,11 +116,11 @@ func findWrongMachine(t *testing.T, flawed int, when string) {
 	}
 }
 
-func TestALoneMachineThatChangesItsAnswerToRealInputStops(t *testing.T) {
+func TestALoneMachineThatChangesItsAnswerStops(t *testing.T) {
 	t.Parallel()
 	var slips atomic.Bool
-	c := newClusterOf(t, counting(t, never), 0)
-	stages := c.startMachine(t, 0, slipsAt(1, &slips))
+	c := newClusterOf(t, counting(never), 0)
+	stages := c.startMachine(0, slipsAt(1, &slips))
 	countUp(t, c.startGateway(baton.GatewayConfig{}), 1, 2)
 	eventually(t, 10*time.Second, "the stage has been checked", func() bool { return stages[1].Stats().Checks > 1 })
 	slips.Store(true)
@@ -134,10 +131,10 @@ func TestEnginesThatNeverRepeatThemselvesServeOnlyBesideTheirLike(t *testing.T) 
 	t.Parallel()
 	noisy := func(stage int) uint32 { return uint32(stage) * rand.Uint32() }
 	for name, incumbent := range map[string]func(int) uint32{"noisy": noisy, "sound": never} {
-		c := newClusterOf(t, counting(t, never), 0)
-		first := c.startMachine(t, 0, incumbent)[1]
+		c := newClusterOf(t, counting(never), 0)
+		first := c.startMachine(0, incumbent)[1]
 		countUp(t, c.startGateway(baton.GatewayConfig{}), 1, 2)
-		newcomer := c.startMachine(t, 1, noisy)[1]
+		newcomer := c.startMachine(1, noisy)[1]
 		eventually(t, 10*time.Second, "the newcomer is judged beside a "+name+" peer", func() bool {
 			return name == "noisy" && newcomer.Ready() == nil || name == "sound" && knowsItIsOut(newcomer)
 		})
@@ -145,11 +142,47 @@ func TestEnginesThatNeverRepeatThemselvesServeOnlyBesideTheirLike(t *testing.T) 
 	}
 }
 
+func TestAnEngineThatTakesOnlyRealInputGetsNoOther(t *testing.T) {
+	t.Parallel()
+	sound := counting(never)
+	c := newClusterOf(t, scripted{2, func(stage int, step *model.Step) {
+		if sound.run(stage, step); step.Position == 0 && step.Token(0) != 100+uint32(stage) {
+			t.Errorf("stage %d got the made-up input %d", stage, step.Token(0))
+		}
+	}}, 2)
+	if right, _ := countUp(t, c.startGateway(baton.GatewayConfig{}), 2, 100); right != 2 {
+		t.Errorf("%d of 2 answers are right", right)
+	}
+}
+
+func TestTheBookOutlastsEveryProcessUntilItIsCleared(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, counting(never), 0)
+	store, _ := c.node.Directory.(directory.BookStore)
+	sound, gateway := c.startMachine(0, never), c.startGateway(baton.GatewayConfig{})
+	version := gateway.ModelVersion()
+	eventually(t, 30*time.Second, "the directory has the book", func() bool {
+		stored, err := keeper.Stored(t.Context(), store, version, 1)
+		return err == nil && len(stored.Pages) > 0
+	})
+	gateway.Drain()
+	must(t, gateway.Wait())
+	for _, stage := range sound {
+		stage.Drain()
+		must(t, stage.Wait())
+	}
+	other := c.startMachine(0, func(stage int) uint32 { return uint32(stage) })[1]
+	c.startGateway(baton.GatewayConfig{})
+	eventually(t, 30*time.Second, "the stage knows that it is out", func() bool { return knowsItIsOut(other) })
+	must(t, keeper.Clear(t.Context(), store, version, 1, time.Now()))
+	eventually(t, 30*time.Second, "the stage is ready", func() bool { return other.Ready() == nil })
+}
+
 // The last stage has served no request, and its sampler fails on the first.
 func TestARequestThatFailsBringsNoInputThatHasNotWorked(t *testing.T) {
 	t.Parallel()
 	const prompt = 100
-	sound := counting(t, never)
+	sound := counting(never)
 	c := newClusterOf(t, scripted{2, func(stage int, step *model.Step) {
 		sound.run(stage, step)
 		if stage == 1 && step.Position+step.Count >= step.PromptLength {
