@@ -45,16 +45,18 @@ type back struct {
 
 // Lost reports whether a gateway is gone, or out of this one's reach.
 func (r *Relay) Lost(instance uint64) bool {
-	return slices.ContainsFunc(r.backs, func(b *back) bool { return b.peer.Instance == instance && b.lost })
+	b := r.byInstance[instance]
+	return b != nil && b.lost
 }
 
 func (r *Relay) backOf(contact link.Peer) *back {
-	i := slices.IndexFunc(r.backs, func(b *back) bool { return b.peer.Instance == contact.Instance })
-	if i < 0 {
-		i, r.backs = len(r.backs), append(r.backs, &back{trail: r.cell.Trail(contact)})
+	b := r.byInstance[contact.Instance]
+	if b == nil {
+		b = &back{trail: r.cell.Trail(contact)}
+		r.backs, r.byInstance[contact.Instance] = append(r.backs, b), b
 	}
-	r.backs[i].peer = contact
-	return r.backs[i]
+	b.peer = contact
+	return b
 }
 
 // find returns the first of some contacts that fits, or nil.
@@ -189,13 +191,17 @@ func (r *Relay) findsRelief(late *back, colleagues []link.Peer, now clock.Time) 
 
 // prune forgets the gateways that have no stream, and are no contact any more. That a listed one is lost may be why it is none.
 func (r *Relay) prune(now clock.Time) {
-	contacts := slices.Concat(r.cell.Contacts()...)
+	isContact := map[uint64]bool{}
+	for _, contact := range slices.Concat(r.cell.Contacts()...) {
+		isContact[contact.Instance] = true
+	}
 	for _, b := range slices.Clone(r.backs) {
-		if b.streams > 0 || slices.ContainsFunc(contacts, func(p link.Peer) bool { return p.Instance == b.peer.Instance }) {
+		if b.streams > 0 || isContact[b.peer.Instance] {
 			continue
 		}
 		if _, listed := r.cell.Colleagues(b.peer); !listed || !b.lost {
 			r.backs = slices.DeleteFunc(r.backs, func(other *back) bool { return other == b })
+			delete(r.byInstance, b.peer.Instance)
 			r.hangUp(b, now)
 		}
 	}

@@ -79,12 +79,13 @@ type Relay struct {
 	coder  coder
 	counts Counts
 
-	backs    []*back
-	streams  map[uint64]*Stream // by their present numbers
-	waiting  []*Stream          // for bids, or for another try
-	last     uint64             // of the numbers
-	asks     budget.Budget
-	searches budget.Budget
+	backs      []*back
+	byInstance map[uint64]*back   // the same
+	streams    map[uint64]*Stream // by their present numbers
+	waiting    []*Stream          // for bids, or for another try
+	last       uint64             // of the numbers
+	asks       budget.Budget
+	searches   budget.Budget
 
 	fronts   []*front
 	draining bool
@@ -94,7 +95,10 @@ type Relay struct {
 
 // New returns a relay, which does nothing until Start.
 func New(cell Cell) *Relay {
-	return &Relay{BidTime: defaultBidTime, cell: cell, streams: map[uint64]*Stream{}, asks: budget.New(askBurst, askEvery), searches: budget.New(searchBurst, searchEvery)}
+	return &Relay{
+		BidTime: defaultBidTime, cell: cell, streams: map[uint64]*Stream{}, byInstance: map[uint64]*back{},
+		asks: budget.New(askBurst, askEvery), searches: budget.New(searchBurst, searchEvery),
+	}
 }
 
 // Start gives the relay the links of a new instance.
@@ -106,6 +110,7 @@ func (r *Relay) Stop(now clock.Time) {
 		r.loseFront(r.fronts[0], now)
 	}
 	r.backs = nil
+	clear(r.byInstance)
 	for _, s := range r.Streams() {
 		s.presumeStarted()
 		s.pause(now)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
@@ -13,7 +12,6 @@ import (
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/relay"
 	"fernhollow.example/baton/internal/roster"
-	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
@@ -46,11 +44,11 @@ func (f *healthyFleet) farStage() string {
 	return ""
 }
 
-// serve takes a request as far as its orders to the stages, and cancels it. The relay has a clock of its own, so that its budget lasts.
-func (f *healthyFleet) serve(b *testing.B, request owner.Request, relayNow clock.Time) {
+// serve takes a request as far as its orders to the stages, and cancels it.
+func (f *healthyFleet) serve(b *testing.B, request owner.Request) {
 	request.Prompt, request.MaxTokens, request.Weight = make([]model.Token, 100), 100, 1
 	owner.NameRequest(&request, f.config.Spec, false)
-	if stream := f.Relay.Offer(&request, idleClient{}, relayNow); stream != nil {
+	if stream := f.Relay.Offer(&request, idleClient{}, f.now); stream != nil {
 		stream.Cancel(owner.ErrCancelled)
 	}
 	g, err := f.Generate(&request, idleClient{}, f.now)
@@ -93,7 +91,7 @@ func TestAGatewayCountsANewStageOfAnotherCellOnItsMachines(t *testing.T) {
 }
 
 // BenchmarkLevel times what a gateway does under its lock for one event. Each figure is to be within 1.5 times of
-// that for the smallest fleet. Give it a fixed count, such as -benchtime 2000x, since its links never drain.
+// that for the smallest fleet. Run it with -benchtime 1000x: its clock stands still, so links never drain and budgets never refill.
 func BenchmarkLevel(b *testing.B) {
 	tasks := []struct {
 		name    string
@@ -129,11 +127,7 @@ func BenchmarkLevel(b *testing.B) {
 			}
 		}},
 		{"request", func(b *testing.B, f *healthyFleet) func() {
-			relayNow := f.now
-			return func() {
-				relayNow += time.Second
-				f.serve(b, owner.Request{}, relayNow)
-			}
+			return func() { f.serve(b, owner.Request{}) }
 		}},
 		{"resume", func(b *testing.B, f *healthyFleet) func() {
 			earlier := owner.Whereabouts{Generation: owner.InSeries(7).Generation, Holders: make([]uint32, 8)}
@@ -142,7 +136,7 @@ func BenchmarkLevel(b *testing.B) {
 			}
 			return func() {
 				f.questions.budget = budget.New(askBurst, askEvery)
-				f.serve(b, owner.Request{Earlier: earlier, Seen: make([]model.Token, 10), Resumed: true}, f.now)
+				f.serve(b, owner.Request{Earlier: earlier, Seen: make([]model.Token, 10), Resumed: true})
 				for _, l := range f.view.listed {
 					policy{f.Gateway}.Heard(&l.peer, &wire.Located{Number: l.asked}, f.now)
 				}
