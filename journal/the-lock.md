@@ -56,6 +56,16 @@ In the runs with no result, the referee itself stalled for a second or more, and
 
 `steer.Effort` counts the policy's work, and `internal/verify/sim/lock.go` turns that into time. Work that is not counted stays invisible, and writes are still charged under the lock.
 
+Replays of workloads and the lock's own tests pay, and older tests do not. With all paying, three of about 220 failed at one time or another, each by the order of its events. They fail on other seeds without it too, or come close:
+
+| Test | Its limit | Without, on other seeds | With |
+| --- | --- | --- | --- |
+| `TestNewStandbysDoNotHoldUpRepairs` | 1,500 ms | 1,350 to 1,579; 3 of 5 fail | 1,210 to 1,521 |
+| `TestStreamsLeaveASlowOrLossyZone`, with lost packets | 1,000 ms | 216 to 1,006; 1 of 20 fails | 206 to 719, and 1,407 on its own seed |
+| `TestTroubleOfTheWholeFleetEvictsNobodyAndPasses`, squeezed | 80 handovers | Up to 64 | Up to 90 |
+
+Once those judge many seeds, `costs.ofLock` can go.
+
 | For | Cost | From |
 | --- | --: | --- |
 | A visit of a generation | 5 µs | The profiles of `full-gateway` |

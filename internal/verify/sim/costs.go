@@ -10,7 +10,9 @@ type costs struct {
 	message     time.Duration // to make it and to take it; the receiver pays
 	kibibyte    time.Duration // at each end of a connection, and to export or import
 	newState    time.Duration // a binding's memory
-	// A gateway pays these under its lock. journal/the-lock.md says where they come from.
+	// ofLock has a gateway pay the next five under its lock, so that it can fall behind. TestWorkload sets it, and so should
+	// a new test of a gateway's load. It is off for the older tests, since a few pass only for some orders of events. See journal/the-lock.md.
+	ofLock          bool
 	change, visit   time.Duration // for one of each in steer.Effort
 	looked, settled time.Duration // likewise
 	routed          time.Duration // for a request, and each holder that the gateway lists

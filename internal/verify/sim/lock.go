@@ -18,7 +18,7 @@ type lock struct {
 }
 
 // hasLock is false for a stage, whose events share one thread with its model, and come in no crowds.
-func (p *process) hasLock() bool { return p.host != nil && p.owner != nil }
+func (p *process) hasLock() bool { return p.world.costs.ofLock && p.host != nil && p.owner != nil }
 
 func (p *process) awaitLock(q turns.Queue, handle func(clock.Time)) {
 	p.lock.line.Join(q, handle)
@@ -49,7 +49,9 @@ func (p *process) takeTurn() {
 // takeRequest has a gateway route a request or refuse it.
 func (p *process) takeRequest(offer func(clock.Time)) {
 	p.turnIn(turns.Crowd, func(now clock.Time) {
-		p.charge(p.world.costs.routed * time.Duration(p.owner.Listed()))
+		if p.hasLock() {
+			p.charge(p.world.costs.routed * time.Duration(p.owner.Listed()))
+		}
 		offer(now)
 	})
 }

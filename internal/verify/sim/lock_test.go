@@ -29,7 +29,9 @@ func flooded(t *testing.T, other ...trafficClass) *replay {
 	if err := file.validate(); err != nil {
 		t.Fatal(err)
 	}
-	return newReplay(file, replayOptions{trace: tracer()})
+	r := newReplay(file, replayOptions{trace: tracer()})
+	r.costs.ofLock = true
+	return r
 }
 
 // harm plays the replay, and returns how long its gateway had no lease during the traffic, and the worst extra wait.

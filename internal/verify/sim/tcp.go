@@ -37,8 +37,7 @@ type pipe struct {
 	unacked int
 	gaps    int // frames that got through behind a lost one
 
-	onArrival func()
-	onRead    func(clock.Time)
+	onArrival, onRead func()
 }
 
 func newPipe(to *end) *pipe {
@@ -138,16 +137,36 @@ func (p *pipe) arrive() {
 func (p *pipe) wakeReader() {
 	if e := p.to; !p.reading && p.arrived.Len() > 0 && e.id != 0 && !e.closed && !e.sockets.process.dead {
 		p.reading = true
-		q := turns.Arrivals
-		if link.IsUrgent(p.arrived.First()) {
-			q = turns.Vital
+		switch reader := e.sockets.process; {
+		case !reader.hasLock():
+			reader.main.add(p.onRead)
+		case link.IsUrgent(p.arrived.First()):
+			reader.awaitLock(turns.Vital, p.readUnderLock)
+		default:
+			reader.awaitLock(turns.Arrivals, p.readUnderLock)
 		}
-		e.sockets.process.turnIn(q, p.onRead)
 	}
 }
 
-// read takes a run of small frames in one turn, as a node does.
-func (p *pipe) read(now clock.Time) {
+func (p *pipe) read() {
+	reader := p.to.sockets.process
+	p.takeRun(reader.clock())
+	reader.settle()
+	p.readOn()
+}
+
+func (p *pipe) readUnderLock(now clock.Time) {
+	p.takeRun(now)
+	p.readOn()
+}
+
+func (p *pipe) readOn() {
+	p.reading = false
+	p.wakeReader()
+}
+
+// takeRun takes a run of small frames in one turn, as a node does.
+func (p *pipe) takeRun(now clock.Time) {
 	e := p.to
 	reader := e.sockets.process
 	w := reader.world
@@ -159,8 +178,6 @@ func (p *pipe) read(now clock.Time) {
 		e.take(frame, now)
 		w.network.frames.recycle(frame)
 	}
-	p.reading = false
-	p.wakeReader()
 }
 
 func (e *end) take(frame []byte, now clock.Time) {

@@ -54,6 +54,7 @@ func TestWorkload(t *testing.T) {
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(200))
 	r := newReplay(file, replayOptions{seed: *workloadSeed, scale: *scale, load: *load, shrink: *shrink, cores: *cores, check: *checked, trace: tracer()})
+	r.costs.ofLock = true
 	r.run()
 	if *timeline {
 		r.printTimeline(os.Stdout)
