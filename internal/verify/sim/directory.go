@@ -27,7 +27,13 @@ type registry struct {
 	deal           cells.Deal
 	hidesDealsFrom *process
 	cuts           []*directoryCut
+	kept           map[string]keeping  // the free names that only a guest's claim can take
 	granted        map[string][]*lease // all that there have been, which no wipe erases
+}
+
+type keeping struct {
+	holder *process
+	until  clock.Time
 }
 
 type lease struct {
@@ -48,7 +54,7 @@ func (s *registry) reachable(p *process) bool {
 // claim returns a lease or, if the name is only reserved, a guest's name.
 func (s *registry) claim(p *process, record directory.Record) (_ *lease, guest string) {
 	switch old, now := s.leases[record.Name], s.world.now; {
-	case now < s.grantsFrom, old != nil && old.mark == nil:
+	case now < s.grantsFrom, old != nil && old.mark == nil, now < s.kept[record.Name].until && s.kept[record.Name].holder != p:
 		return nil, ""
 	case old != nil:
 		return nil, jury.GuestName(record.Name, s.incarnation, old.mark.Key)
@@ -72,6 +78,7 @@ func (s *registry) grant(p *process, granted directory.Record) *lease {
 			w.problem("%v %s: %s of %v", p, twoHolders, l.Name, old.holder)
 		}
 	}
+	delete(s.kept, l.Name)
 	s.leases[l.Name], s.granted[l.Name] = l, append(s.granted[l.Name], l)
 	s.changed()
 	s.reap(l)
@@ -113,6 +120,17 @@ func (s *registry) release(l *lease) {
 	}
 }
 
+// trade is release for a guest that is about to claim the name again.
+func (s *registry) trade(l *lease) {
+	if s.leases[l.Name] == l {
+		if s.kept == nil {
+			s.kept = map[string]keeping{}
+		}
+		s.kept[l.Name] = keeping{l.holder, s.world.now + s.world.lease}
+	}
+	s.release(l)
+}
+
 func (s *registry) markDraining(l *lease) {
 	info := l.holder.info
 	info.Draining = true
@@ -144,6 +162,7 @@ func (s *registry) startEmpty() {
 	// Incarnations are random numbers, so a later one may well be lower.
 	s.incarnation, s.epochs, s.grantsFrom = s.world.random.Uint64(), 0, s.world.now+s.world.lease
 	clear(s.leases)
+	clear(s.kept)
 	s.changed()
 }
 

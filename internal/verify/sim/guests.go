@@ -80,7 +80,7 @@ func (p *process) visit(invitation jury.Invitation, now clock.Time) bool {
 		return !p.retired && p.court.Accepts(invitation, now)
 	}
 	if p.court.KeepsInstance(now) {
-		p.giveUp(p.lease)
+		p.giveUp(p.lease, p.world.directory.trade)
 		p.lease, p.rejoining = nil, true
 		p.later(0, func(clock.Time) { p.claim(p.name) })
 	} else if p.links.Identity().Name != "" {

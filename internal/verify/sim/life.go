@@ -196,7 +196,7 @@ func (p *process) startAgain(now clock.Time) {
 		return
 	}
 	p.sockets.closeAll()
-	p.giveUp(lost)
+	p.giveUp(lost, p.world.directory.release)
 	p.begin(false)
 	p.rejoining = true
 	if p.draining {
@@ -204,12 +204,12 @@ func (p *process) startAgain(now clock.Time) {
 	}
 }
 
-func (p *process) giveUp(lost *lease) {
+func (p *process) giveUp(lost *lease, release func(*lease)) {
 	lost.tenure.End()
 	if p.world.directory.reachable(p) {
-		p.world.directory.release(lost)
+		release(lost)
 	} else {
-		p.tellDirectory(func() { p.world.directory.release(lost) })
+		p.tellDirectory(func() { release(lost) })
 	}
 }
 
