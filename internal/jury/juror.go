@@ -104,9 +104,6 @@ func (c *Court) acknowledgeMarks(now clock.Time) {
 	j := &c.juror
 	var due []directory.Acknowledgement
 	for _, e := range c.docket.absent {
-		if c.docket.servesAsGuest(e) {
-			continue
-		}
 		var ids []uint64
 		e.unanswered = slices.DeleteFunc(e.unanswered, func(id uint64) bool {
 			if !j.reached(c.vouchersEnd(id, e.mark), now) {
@@ -125,14 +122,6 @@ func (c *Court) acknowledgeMarks(now clock.Time) {
 	if len(due) > 0 {
 		c.config.Acknowledge(due)
 	}
-}
-
-// servesAsGuest reports whether a marked holder goes on here as a guest, with the results of its old epoch. A juror
-// then leaves its name reserved, so that those are not delivered beside a successor. That is always safe.
-func (d *docket) servesAsGuest(marked *entry) bool {
-	return slices.ContainsFunc(d.byAddress[marked.Address], func(e *entry) bool {
-		return e.shown && e.Instance == marked.Instance && e.Name != marked.Name && e.Epoch.Number == 0
-	})
 }
 
 // vouchersEnd returns when all that a juror has given for a key have run out, or Never if this process cannot tell.
