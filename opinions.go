@@ -30,16 +30,16 @@ func (g *Gateway) publishOpinions() {
 			return
 		case <-ticks:
 		}
-		views := g.ownerViews()
-		opinions, settled := settler.Look(views)
-		if g.verdicts.Store(settler.Verdicts(views)); !settled {
-			continue
-		}
 		if n.Inspect(func(clock.Time) { own.Cell, own.Deal = g.owner.Cell(), g.owner.Deal() }); own != published {
 			published = own
 			if g.publish(n.Context(), func(info *roster.Info) { info.Cell, info.Deal = own.Cell, own.Deal }) != nil {
 				published.Cell = -1 // the write may or may not have happened
 			}
+		}
+		views := g.ownerViews()
+		opinions, settled := settler.Look(views)
+		if g.verdicts.Store(settler.Verdicts(views)); !settled {
+			continue
 		}
 		if present := (note{n.Epoch(), string(roster.PackOpinions(opinions, g.spec.Stages).Encode())}); present != noted {
 			if noted = present; g.publishNote(present.text) != nil {

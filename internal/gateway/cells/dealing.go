@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"math"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/sys/clock"
@@ -13,7 +14,7 @@ import (
 //
 //   - Any gateway does at once if there are enough stages for another cell, or if it has no seat itself.
 //   - Only the oldest gateway evens the cells out or makes them fewer, once the fleet is still. It remembers best who has
-//     left, and so may return.
+//     left, and so may return. It also enters new gateways among the deal's Owners.
 
 // SettleTime is how long the directory must be still before a changed fleet is evened out. That waits for at most maxUnsettled.
 const SettleTime, maxUnsettled = 5 * time.Second, time.Minute
@@ -83,26 +84,44 @@ func (p *Process) Seated() bool { return p.member.seated }
 // Draft returns the next deal's, if one is due from a gateway, or else nil.
 func (l *Layout) Draft(self *Process, now clock.Time) *Draft {
 	count, limited := l.wanted(now)
-	d := &Draft{next: Deal{Serial: l.deal.Serial + 1, Limited: limited}, machine: l.size.Machine}
+	d := &Draft{next: l.deal, machine: l.size.Machine} // with the seats of those that this gateway has never seen
+	d.next.Serial++
 	switch {
 	case count > l.Count():
-		d.next.Seats = l.deal.Seats // also for those that this gateway has never seen
+		d.next.Cells, d.next.ID, d.next.Limited, d.next.Fleet = count, 0, limited, 0
 	case !self.Seated():
-		count, d.next.Seats, d.next.Limited, d.onlyNewcomers = l.Count(), l.deal.Seats, l.deal.Limited, true
-	case l.isUneven(count, limited) && now >= min(l.stirredAt+SettleTime, l.dealBy) && l.isOldest(self):
-		d.next.Fleet = l.fleet
+		d.next.Fleet, d.onlyNewcomers = 0, true
+	case now < min(l.stirredAt+SettleTime, l.dealBy) || !l.isOldest(self):
+		return nil
+	case count == 1 && l.isUneven(count, limited):
+		return &Draft{next: Deal{Serial: d.next.Serial, Limited: limited}}
+	case l.isUneven(count, limited):
+		if d.next.Limited, d.next.Fleet, d.next.Seats = limited, l.fleet, nil; count < l.Count() {
+			d.next.Cells, d.next.ID = count, 0
+		}
+	case len(l.newOwners()) > 0:
+		d.onlyNewcomers = true
 	default:
 		return nil
 	}
-	if count > 1 {
-		if d.next.Cells = count; count == l.Count() {
-			d.next.ID = l.deal.ID
-		}
-		for _, m := range l.members {
-			d.members = append(d.members, *m)
-		}
+	owners := slices.Concat(l.deal.Owners, l.newOwners())
+	d.next.Owners = owners[max(len(owners)-ownersPerGateway*l.byRole[gatewayRole], 0):]
+	for _, m := range l.members {
+		d.members = append(d.members, *m)
 	}
 	return d
+}
+
+// newOwners returns the gateways that say that they go by the deal, and that it does not name yet.
+func (l *Layout) newOwners() (owners []Owner) {
+	for cell, c := range l.cells {
+		for _, p := range c.gateways {
+			if p.Info.Deal == l.deal.ID && p.Info.Cell == cell+1 && l.owners[p.Info.Series] == nil {
+				owners = append(owners, Owner{p.Info.Series, cell})
+			}
+		}
+	}
+	return owners
 }
 
 // isUneven is false for a small fleet, whatever comes and goes. So that never stores a deal.

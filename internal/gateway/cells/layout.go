@@ -54,6 +54,7 @@ func (p *Process) mark() mark {
 // cell has the listed processes of one.
 type cell struct {
 	stages   map[*Process]struct{}
+	byStage  []int      // counts those
 	gateways []*Process // by name
 }
 
@@ -73,7 +74,8 @@ type Layout struct {
 
 	deal    Deal
 	cells   []cell
-	changed bool // the deal or a cell's gateways, since the last Update
+	owners  map[uint32]*Process // those of the deal, with only their cells
+	changed bool                // the deal or a cell's gateways, since the last Update
 	dealing
 }
 
@@ -93,7 +95,11 @@ func (l *Layout) SetDeal(deal Deal, now clock.Time) {
 	l.deal, l.changed, l.cells = deal, true, make([]cell, deal.count())
 	l.stirredAt, l.dealBy = now, now+maxUnsettled
 	for i := range l.cells {
-		l.cells[i].stages = map[*Process]struct{}{}
+		l.cells[i] = cell{stages: map[*Process]struct{}{}, byStage: make([]int, l.stages)}
+	}
+	l.owners = map[uint32]*Process{}
+	for _, owner := range deal.Owners {
+		l.owners[owner.Series] = &Process{Info: roster.Info{Role: roster.Gateway, Deal: deal.ID}, member: &member{cell: owner.Cell}}
 	}
 	for _, m := range l.members {
 		l.seat(m)
@@ -111,6 +117,7 @@ func (l *Layout) enter(p *Process) {
 	c := &l.cells[p.Cell()]
 	if p.Info.Role == roster.Stage {
 		c.stages[p] = struct{}{}
+		c.byStage[p.Info.Stage]++
 		return
 	}
 	at, _ := slices.BinarySearchFunc(c.gateways, p, byName)
@@ -119,9 +126,12 @@ func (l *Layout) enter(p *Process) {
 
 func (l *Layout) leave(p *Process) {
 	c := &l.cells[p.Cell()]
-	if delete(c.stages, p); p.Info.Role == roster.Gateway {
+	if p.Info.Role == roster.Gateway {
 		c.gateways, l.changed = without(c.gateways, p), true
+		return
 	}
+	delete(c.stages, p)
+	c.byStage[p.Info.Stage]--
 }
 
 func byName(a, b *Process) int { return cmp.Compare(a.Record.Name, b.Record.Name) }
@@ -239,8 +249,17 @@ func (l *Layout) Gateway(instance uint64) *Process {
 // Stages yields a cell's listed stages, in no order.
 func (l *Layout) Stages(cell int) iter.Seq[*Process] { return maps.Keys(l.cells[cell].stages) }
 
+// Has reports whether a cell has a listed process of a stage.
+func (l *Layout) Has(cell, stage int) bool { return l.cells[cell].byStage[stage] > 0 }
+
 // StagesOn is how many a machine runs.
 func (l *Layout) StagesOn(host string) int { return l.onHost[host] }
 
-// Marked returns a process that a cursor names, even if it has lately left, or nil.
-func (l *Layout) Marked(role roster.Role, bits uint32) *Process { return l.byMark[mark{role, bits}] }
+// Marked returns a process that a cursor names, even if it has lately left, or nil. Of a gateway that only the
+// deal knows, it has just the cell.
+func (l *Layout) Marked(role roster.Role, bits uint32) *Process {
+	if p := l.byMark[mark{role, bits}]; p != nil || role != roster.Gateway {
+		return p
+	}
+	return l.owners[bits]
+}

@@ -35,12 +35,17 @@ type scope struct {
 	// awaitsDeal keeps the gateway from listing more stages. See deal.go.
 	awaitsDeal bool
 	borrowed   []int // by stage: from how many of the next cells
+	// loans are what those cells had to lend at the last look. Stages that come to the others are listed only if the
+	// next look still wants them, since a whole fleet may be coming.
+	loans []loan
 	// narrow has the stages that need the next cell for a second machine or zone, as of narrowAt.
 	narrow   []bool
 	narrowAt clock.Time
 	// visited has the cells in which resumes seek their state, with the time of the latest.
 	visited map[int]clock.Time
 }
+
+type loan struct{ stage, cell int }
 
 func newScope(size cells.Size, stages int) scope {
 	return scope{
@@ -69,7 +74,7 @@ func (c *scope) uses(p *cells.Process) bool {
 
 func (c *scope) wants(p *cells.Process) bool {
 	_, visited := c.visited[p.Cell()]
-	return visited || !c.awaitsDeal && c.uses(p)
+	return visited || !c.awaitsDeal && (c.served[p.Cell()] || slices.Contains(c.loans, loan{p.Info.Stage, p.Cell()}))
 }
 
 // Cell is as in roster.Info.
@@ -152,15 +157,37 @@ func (s *Gateway) lenders(now clock.Time) []int {
 	}
 	lenders := make([]int, len(distances))
 	for stage, healthy := range distances {
-		lenders[stage] = min(c.borrowed[stage]+1, c.Count()-1)
 		if slices.Sort(healthy); len(healthy) >= leastHealthy {
 			lenders[stage] = healthy[leastHealthy-1]
+		} else {
+			lenders[stage] = c.nextLender(stage)
 		}
 		if c.narrow[stage] {
 			lenders[stage] = max(lenders[stage], 1)
 		}
 	}
 	return lenders
+}
+
+// nextLender returns the distance of the first cell beyond the borrowed ones that has a stage, or else of the last that has it.
+func (c *scope) nextLender(stage int) (distance int) {
+	for next := 1; next < c.Count() && distance <= c.borrowed[stage]; next++ {
+		if c.Has((c.home()+next)%c.Count(), stage) {
+			distance = next
+		}
+	}
+	return distance
+}
+
+func (c *scope) loansOf(lenders []int) (loans []loan) {
+	for stage, farthest := range lenders {
+		for distance := 1; distance <= farthest; distance++ {
+			if cell := (c.home() + distance) % c.Count(); c.Has(cell, stage) {
+				loans = append(loans, loan{stage, cell})
+			}
+		}
+	}
+	return loans
 }
 
 // updateCells reports whether the gateway may now serve other holders.
@@ -171,6 +198,7 @@ func (s *Gateway) updateCells(now clock.Time) bool {
 		return false
 	}
 	c.awaitsDeal, c.serves, c.served = awaits, serves, make([]bool, c.Count())
+	c.loans = slices.DeleteFunc(c.loans, func(l loan) bool { return c.distance(l.cell) > c.borrowed[l.stage] }) // home may have moved
 	for back := range serves {
 		c.served[c.behind(back)] = true
 	}
@@ -187,7 +215,9 @@ func (s *Gateway) tendScope(now clock.Time) {
 	}
 	if c.self != nil && !c.awaitsDeal { // with no cell, it lacks nothing yet
 		lenders := s.lenders(now)
-		c.borrowed, changed = lenders, changed || !slices.Equal(lenders, c.borrowed)
+		loans := c.loansOf(lenders)
+		changed = changed || !slices.Equal(lenders, c.borrowed) || !slices.Equal(loans, c.loans)
+		c.borrowed, c.loans = lenders, loans
 	}
 	maps.DeleteFunc(c.visited, func(_ int, at clock.Time) bool { return now-at > NewsPatience })
 	for _, l := range s.view.listed {

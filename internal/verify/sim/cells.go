@@ -106,10 +106,10 @@ func (w *world) lostToChecks() (count int) {
 
 // publishDeal puts a gateway's division of the fleet in its record, within half a second as a real one does.
 func (p *process) publishDeal() {
-	if p.info.Deal == p.owner.Deal() {
+	if p.info.Deal == p.owner.Deal() && p.info.Cell == p.owner.Cell() {
 		return
 	}
-	p.info.Deal = p.owner.Deal()
+	p.info.Deal, p.info.Cell = p.owner.Deal(), p.owner.Cell()
 	w := p.world
 	var publish func()
 	publish = func() {

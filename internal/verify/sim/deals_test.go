@@ -94,3 +94,50 @@ func TestAGatewayWithNoDirectoryDividesAFleetAlone(t *testing.T) {
 	s.runFor(time.Second)
 	s.expect(len(gateway.owner.Peers()) == 6, "measured: it lists %d stages", len(gateway.owner.Peers()))
 }
+
+// No new gateway has ever seen a cursor's owner, or its holders.
+func TestResumesAfterARestartOfEverythingDialNoOtherCell(t *testing.T) {
+	s := eightCells(t)
+	for i := range 16 {
+		s.startGateway(i)
+	}
+	s.runFor(3 * cells.SettleTime)
+	for _, gateway := range s.liveGateways() {
+		s.streamingVia(gateway, 300).hangUp(5 * time.Second)
+	}
+	for _, p := range slices.Clone(s.processes) {
+		p.die(false)
+	}
+	s.runFor(2500 * time.Millisecond)
+	for i := range 24 {
+		s.join(i)
+	}
+	for i := range 16 {
+		s.clients[(i+5)%16].via = s.startGateway(i)
+	}
+	most := s.mostListed(3 * time.Second)
+	for _, c := range s.clients {
+		c.connect()
+	}
+	most = max(most, s.mostListed(3*time.Second))
+	s.expect(most <= 12, "measured: a gateway listed %d stages", most) // it may borrow until its own are back
+	s.finish()
+	s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "a stream has failed")
+}
+
+func TestStagesThatAllComeBackAtOnceAreNotListedByEveryGateway(t *testing.T) {
+	s := eightCells(t)
+	for i := range 16 {
+		s.startGateway(i)
+	}
+	s.runFor(2 * cells.SettleTime)
+	for _, p := range s.stagesWhere(anyStage) {
+		p.die(false)
+	}
+	s.runFor(4 * time.Second)
+	for i := range 24 {
+		s.join(i)
+	}
+	most := s.mostListed(time.Second)
+	s.expect(most <= 12, "measured: a gateway listed %d stages", most)
+}

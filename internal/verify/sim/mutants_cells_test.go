@@ -11,10 +11,16 @@ var cellsMutants = []policyMutant{
 		{"gateway/steer/scope.go", " && !c.Gathering(now)", ""},
 	}},
 	{"a gateway waits for the deal", "TestNoGatewayOfAColdStartListsMoreThanItsCell", []patch{
-		{"gateway/steer/scope.go", "!c.awaitsDeal && c.uses(p)", "c.uses(p)"},
+		{"gateway/steer/scope.go", "!c.awaitsDeal && (", "("},
 	}},
 	{"no cell, no borrowing", "TestAGatewayThatWaitsForItsNameListsNothing", []patch{
 		{"gateway/steer/scope.go", "c.self != nil && !c.awaitsDeal {", "true {"},
+	}},
+	{"the deal remembers owners", "TestResumesAfterARestartOfEverythingDialNoOtherCell", []patch{
+		{"gateway/cells/layout.go", "return l.owners[bits]", "return nil"},
+	}},
+	{"empty cells lend nothing", "TestStagesThatAllComeBackAtOnceAreNotListedByEveryGateway", []patch{
+		{"gateway/steer/scope.go", "% c.Count(); c.Has(cell, stage) {", "% c.Count(); true {"},
 	}},
 	{"a lost deal is put back", "TestTheDealOutlastsTheDirectory", []patch{
 		{"gateway/steer/deal.go", "stored.Serial < own.Serial", "false"},
@@ -26,7 +32,7 @@ var cellsMutants = []policyMutant{
 		{"jury/selection.go", " || !c.maySit(juror)", ""},
 	}},
 	{"borrowing", "TestCellBorrowsAStageUntilItHasItsOwnAgain", []patch{
-		{"gateway/steer/scope.go", "min(c.borrowed[stage]+1, c.Count()-1)", "0"},
+		{"gateway/steer/scope.go", "= c.nextLender(stage)", "= 0"},
 	}},
 	{"takeover of a silent cell", "TestCellThatLosesItsGatewaysIsTakenOver", []patch{
 		{"gateway/steer/scope.go", " && !s.Relay.Lost(p.Record.Instance)", ""},
