@@ -29,3 +29,9 @@ In the simulator, with seven gateways that come 20, 100 or 300 ms apart, a stage
 
 - **A first greeting looked like a guest that had got its name,** since an empty identity also has the epoch 0. Every arrival then called the roll, and the count stayed at 5.
 - **With 2,000 stages and three members on two shared cores, the directory fell behind** and stages became guests. A third of each gateway's time then went to welcoming them: it sorted all names, and settled its view, for each. It now finds a guest's predecessor by address, and settles once for all that have come.
+
+## Readiness
+
+Until a gateway had approved of it, a stage asked all gateways of its version at each probe: by arithmetic, 168,000 connections for one round at full size. The fleet's harness probes no stage, so no run showed it, but Kubernetes does every 2 s. A stage now asks those that have a link with it, or with none three of each cell.
+
+A stage whose model has no `Settings` still lists all stages three times as it starts, to compare builds. That grows with the square of the fleet, and was not measured.

@@ -33,4 +33,6 @@ Each such result was computed while its epoch's lease ran, and is sent under a l
 - In 4 of the 11, the next stage took the result, and stages know of no successors. A gateway could only fail the stream afterwards.
 - So the rule would end streams whose tokens are right, and the audit would still fail such runs.
 
-**Test.** `TestKnownAGuestDeliversAResultOfItsOldEpoch`. Seed 6925 came to show it after other fixes had shifted the seeds, and is an expected failure of its own, `TestKnownASeedHasAGuestDeliverAResultOfItsOldEpoch`. Of 20,000 fresh seeds from 71000000, one showed it before those fixes, and none after.
+**Since then,** [a design that would close it](../results-of-an-old-epoch.md) has been written down, and most of the seeds have turned out to be the simulator's own.
+
+**Test.** `TestKnownAGuestDeliversAResultOfItsOldEpoch`. No seed is kept for it, since any change of timing shifts them.

@@ -1,0 +1,35 @@
+# What it would take to keep a guest from delivering its old epoch's results
+
+[The bug](bugs/guest-delivers-old-epochs-result.md) is still open. This entry has what was tried since, and the design that would close it. That design is not built.
+
+## How often it shows
+
+Each row is 12,000 seeds of `make sim MODE=juries FIRST=5000000`.
+
+| Version | Seeds that show it |
+| --- | --: |
+| As it was | 10 |
+| The simulator lets a guest keep its name for its next claim, as a real one has always done (1567b5c1) | 4 |
+| And a juror acknowledges no mark of a holder that serves it as a guest (73cd1fd5, taken back) | 4 |
+
+So six of the ten were the simulator's own, and the product is no better than it was. The last row lost because a juror that sees the directory again acknowledges within milliseconds, before it has met the guest.
+
+**A wrong guess.** In three of the ten, and in seed 5000091, the gateway took a prompt's positions from 0. That looked like a stored turn, which a guest could simply forget. The traces of two show retries that took over an earlier try's steps. To forget those is to run them twice. No seed showed a stored turn, though one could.
+
+## Why a small change cannot close it
+
+A stage with no directory, and no majority of its jury, cannot tell a split in which it has a successor from an outage in which its jurors have restarted. A result that only it has can be delivered, computed again or withheld. The promises rank those as withheld, then delivered, then computed again. But withholding alone would make every stream wait for the directory, and fail after 29 s, whenever most gateways restart in an outage. Today those go on after 2.3 s, and a split with a successor is far rarer. So withholding must come last, after the common cases no longer need a guest.
+
+## The design
+
+1. **A restarted gateway takes its predecessor's seats.** Rule 5 lets a gateway that has proof of another's exit acknowledge in its place. It may as well vouch in its place, if nobody has acknowledged that key for that juror.
+   - A juror writes each key to its folder, and syncs it, before it acknowledges. A disk that hangs then reserves names, so a juror with no folder must stay as it is, and leave no seat.
+   - Only one process may inherit a juror, since gateways can share a folder. It takes the exited one's lock for good, and no other acknowledges for that juror.
+   - A voucher names the juror for which it is given. The heir dials the stages of its saved view, as a guest does now.
+   - Rule 2 already lets a holder that has kept asking go on after a lapse. So the stage keeps its name and epoch, and is never a guest. `internal/verify/jurymodel` needs the new rule first.
+2. **A stage starts no step in the last part of a lease that nobody extends.** What it has computed then reaches a live reader under the epoch that computed it. This covers a jury that is gone for good while the stream's own gateway lives.
+3. **A guest that has kept its instance withholds the rest.** It notes for each binding how far it had computed. It sends no position below that, as output or as a copy, until it has its real name again with no holder in between. A claim can tell: `Trade` succeeds only while the old record is there. If another has had the name, the stage drops those bindings, as one that has paused does.
+   - Positions before a token that the client has seen may be computed again, since those are rebuilds. So only a stream whose last step reached nobody waits.
+4. **Then** `TestKnownAGuestDeliversAResultOfItsOldEpoch` becomes a plain check, with a stream that waits or fails.
+
+**What it costs.** A synced write before a name comes free. And streams wait for the directory if most gateways restart in an outage without their folders, as on Kubernetes with no volume. Steps 1 and 2 gain by themselves, and weaken nothing, so they can land first.
