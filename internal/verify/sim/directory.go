@@ -27,7 +27,8 @@ type registry struct {
 	deal           cells.Deal
 	hidesDealsFrom *process
 	cuts           []*directoryCut
-	kept           map[string]keeping  // the free names that only a guest's claim can take
+	kept           map[string]keeping // the free names that only a guest's claim can take
+	books          bookStore
 	granted        map[string][]*lease // all that there have been, which no wipe erases
 }
 
@@ -163,6 +164,7 @@ func (s *registry) startEmpty() {
 	s.incarnation, s.epochs, s.grantsFrom = s.world.random.Uint64(), 0, s.world.now+s.world.lease
 	clear(s.leases)
 	clear(s.kept)
+	s.books = newBookStore()
 	s.changed()
 }
 
@@ -202,6 +204,9 @@ func (p *process) readView(delay time.Duration) {
 		changes := p.view.update(&w.directory)
 		readAt, version := w.now, w.directory.changes
 		p.turn(func(now clock.Time) {
+			if !p.view.seen {
+				p.readBooks()
+			}
 			p.view.seen = true
 			p.court.Observe(changes, now)
 			if p.view.pending = false; w.now > readAt && (p.host == nil || w.directory.changes > version) {
