@@ -1,6 +1,7 @@
 package baton_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -155,6 +156,17 @@ func TestAnEngineThatTakesOnlyRealInputGetsNoOther(t *testing.T) {
 	}
 }
 
+// lateBooks is a directory that shows a gateway the stages well before their books.
+type lateBooks struct {
+	directory.Directory
+	directory.BookStore
+}
+
+func (d lateBooks) Books(ctx context.Context, prefix string, known int64) (map[string]directory.StoredBook, error) {
+	time.Sleep(300 * time.Millisecond)
+	return d.BookStore.Books(ctx, prefix, known)
+}
+
 func TestTheBookOutlastsEveryProcessUntilItIsCleared(t *testing.T) {
 	t.Parallel()
 	c := newClusterOf(t, counting(never), 0)
@@ -172,6 +184,7 @@ func TestTheBookOutlastsEveryProcessUntilItIsCleared(t *testing.T) {
 		must(t, stage.Wait())
 	}
 	other := c.startMachine(0, func(stage int) uint32 { return uint32(stage) })[1]
+	c.node.Directory = lateBooks{c.node.Directory, store}
 	c.startGateway(baton.GatewayConfig{})
 	eventually(t, 30*time.Second, "the stage knows that it is out", func() bool { return knowsItIsOut(other) })
 	must(t, keeper.Clear(t.Context(), store, version, 1, time.Now()))

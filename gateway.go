@@ -217,7 +217,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	}
 	g.owner = steer.New(steer.Config{
 		Spec: g.spec, Permit: config.Permit, Standby: placement.Standby(config.Standby), MaxGenerations: config.MaxGenerations, NoZoneReserve: config.NoZoneReserve,
-		RefusedUnread: g.frontRefusals.Load, CellSize: config.cellSize, BookCaught: g.noteBookCaught,
+		RefusedUnread: g.frontRefusals.Load, CellSize: config.cellSize, BookCaught: g.noteBookCaught, AwaitsBooks: true,
 		Random: node.NewRandom(), Audit: p.Recorder(), Logger: p.Config.Logger, WhyUnreachable: g.whyUnreachable,
 		DeliveryWait: func() time.Duration { return time.Duration(g.deliveryWait.Load()) },
 		ClockStart:   time.Duration(time.Now().UnixNano()) - clock.Now(),
@@ -244,6 +244,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		g.Close()
 		return nil, err
 	}
+	p.Node.Do(func(clock.Time) { g.owner.OpenBooks() }) // it has the directory's now or, as a guest, only its folder's
 	go g.keepTradingClocks()
 	g.awaitStages(ctx)
 	g.started.Store(true)
@@ -252,9 +253,9 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 }
 
 func (g *Gateway) enter(ctx context.Context) error {
-	err := g.process.Await(ctx, g.booksKnown) // before it sees a stage, which it would otherwise admit unchecked
+	err := g.watch(ctx) // first, since it may have to answer for the jury of its name's last holder
 	if err == nil {
-		err = g.watch(ctx) // before its claim, since it may have to answer for the jury of its name's last holder
+		err = g.process.Await(ctx, g.booksKnown)
 	}
 	if err == nil {
 		err = g.process.Claim(ctx, g.config.Index, roster.GatewayName)

@@ -47,7 +47,7 @@ func (s *Gateway) Books() (books []book.Book) {
 // Gateways is how many the directory lists for this model version.
 func (s *Gateway) Gateways() int { return len(s.view.gateways) }
 
-// TakeBook adds a stored book to a stage's. Call it before the first Apply, or a newcomer may be admitted without it.
+// TakeBook adds a stored book to a stage's.
 func (s *Gateway) TakeBook(stage int, stored book.Book) {
 	if stage >= len(s.checks.books) {
 		return
@@ -57,6 +57,14 @@ func (s *Gateway) TakeBook(stage int, stored book.Book) {
 		b.inherit(stored) // it is of the build that ran last
 	} else {
 		b.inherit(ours.With(stored))
+	}
+}
+
+// OpenBooks says that the gateway has had the stored books.
+func (s *Gateway) OpenBooks() {
+	s.config.AwaitsBooks = false
+	for stage := range s.checks.books {
+		s.checks.books[stage].due = true
 	}
 }
 
@@ -133,7 +141,7 @@ func (s *Gateway) reviewBook(stage int, now clock.Time) {
 
 func (s *Gateway) signAndJudge(b *stageBook, holders []*listing, now clock.Time) {
 	inReach := slices.DeleteFunc(slices.Clone(holders), func(l *listing) bool { return l.Verdict == health.Unreachable && !l.expected(now) })
-	allHeard := !slices.ContainsFunc(inReach, func(l *listing) bool { return !l.conduct.told })
+	allHeard := !s.config.AwaitsBooks && !slices.ContainsFunc(inReach, func(l *listing) bool { return !l.conduct.told })
 	switch {
 	case !b.Page(book.FirstSeed).Blank():
 		s.sign(b, b.inQuestion(), inReach) // a silent one may be dead, and its successor would count twice
