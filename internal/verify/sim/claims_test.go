@@ -73,7 +73,7 @@ func TestManyGatewaysAdmitAsManyPromptsAsOne(t *testing.T) {
 		// Reports count the standbys of long prompts too, so fewer get in if they come one by one.
 		one, spaced, many := admitted(1, 0), admitted(1, 3*time.Millisecond), admitted(12, 0)
 		measured(t, "of prompts of %d ms, one gateway accepted %d, or %d one by one, and twelve %d", length, one, spaced, many)
-		if 4*many > 5*one || 4*many < 3*min(one, spaced) {
+		if 10*many > 11*max(one, spaced) || 4*many < 3*min(one, spaced) {
 			t.Errorf("of prompts of %d ms, one gateway accepted %d and twelve %d", length, one, many)
 		}
 	}
