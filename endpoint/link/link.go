@@ -22,12 +22,15 @@ import (
 // MaxMessage is the largest message that a session carries.
 const MaxMessage = 3 << 20
 
-// BulkWindow is the unacknowledged bytes beyond which bulk data waits.
+// BulkWindow is the unacknowledged bytes beyond which bulk data waits, unless the path has shown that it carries more in a round trip.
 const BulkWindow = 1 << 20
 
+// maxBulkWindow is the most that a path can earn: 10 Gbit/s over a round trip of 13 ms.
+const maxBulkWindow = 16 << 20
+
 const (
-	ackBytes         = 256 << 10 // received bytes that are acknowledged at once
-	maxBufferedBytes = 128 << 20 // unacknowledged, or waiting for a proof; beyond it the session ends
+	ackBytes         = BulkWindow / 2 // received bytes that are acknowledged at once
+	maxBufferedBytes = 128 << 20      // unacknowledged, or waiting for a proof; beyond it the session ends
 
 	ackDelay   = 100 * time.Millisecond // for a frame going the other way to carry the acknowledgement
 	probeAfter = 600 * time.Millisecond // of quiet; less than minStall, so a reset is not taken for a cut

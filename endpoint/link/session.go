@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/base/pace"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -49,7 +50,8 @@ type Session struct {
 	out       outbox
 	burst     burst
 	flight    flight
-	sent      uint64 // the last frame put on conn
+	earned    pace.Window // beyond BulkWindow
+	sent      uint64      // the last frame put on conn
 	spokeAt   clock.Time
 	ackedAt   clock.Time
 	waitingAt clock.Time // since when the outbox has had no acknowledgement
@@ -152,7 +154,9 @@ func (s *Session) Release() {
 func (s *Session) Persist(patient bool) { s.patient = patient }
 
 // Congested reports whether bulk data should wait, so that urgent messages never queue behind much.
-func (s *Session) Congested() bool { return s.out.bytes >= BulkWindow }
+func (s *Session) Congested() bool {
+	return s.out.bytes >= BulkWindow && s.out.bytes >= min(BulkWindow+s.earned.Bytes(s.Quickest(), s.table.now), maxBulkWindow)
+}
 
 // Greeted reports whether the peer has ever answered.
 func (s *Session) Greeted() bool { return s.everUp }

@@ -3,6 +3,7 @@ package holder
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"fernhollow.example/baton/internal/wire"
 )
@@ -44,12 +45,20 @@ func (h *Holder) takeSecured(b *binding, m *wire.Secured) {
 	h.pump(b)
 }
 
+// securedSoon is the gain, in the engine's time, that is worth a frame. News of less goes with the next credit or grant.
+const securedSoon = wire.SecuredEvery / 4
+
 // tellSecured tells a binding's source that a standby has some positions, if that is news.
 func (h *Holder) tellSecured(b *binding, length int) {
-	if b.in.Link != nil && length != b.toldSecured {
-		b.toldSecured = length
-		h.coder.Send(b.in.Link, &wire.Secured{Pair: b.in.Pair, Length: length})
+	if b.in.Link == nil || length == b.toldSecured {
+		return
 	}
+	send := h.coder.Send
+	if gain := length - b.toldSecured; gain > 0 && time.Duration(gain)*h.costs.Bulk < securedSoon {
+		send = h.coder.SendLater
+	}
+	b.toldSecured = length
+	send(b.in.Link, &wire.Secured{Pair: b.in.Pair, Length: length})
 }
 
 // standbyLength is the most positions that a copy of the binding has confirmed.

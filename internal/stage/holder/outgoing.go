@@ -15,7 +15,7 @@ import (
 
 // A fast rate gets larger pieces, one in each pieceInterval. Beyond cachedBytes they would leave the processor's cache between two copies.
 const (
-	pieceInterval = time.Millisecond
+	pieceInterval = 2 * time.Millisecond
 	cachedBytes   = 500 << 10
 )
 

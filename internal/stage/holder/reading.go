@@ -10,6 +10,10 @@ import (
 	"fernhollow.example/baton/internal/wire"
 )
 
+// bulkWindows is how many times Config.Window a prompt may have sent ahead, if there is the memory. A write or a
+// credit costs the kernel as much as 100 KiB of data does, so they should be few.
+const bulkWindows = 4
+
 // read points a binding at a source, or at none.
 func (h *Holder) read(b *binding, source wire.Source, now clock.Time) {
 	if source.Binding != 0 && source.Binding == b.in.Source {
@@ -50,8 +54,12 @@ func (h *Holder) window(b *binding) int {
 		return max(bytes/h.copyBytes, 4)
 	}
 	window := h.leastWindow()
+	wanted := bulkWindows * window
 	if twoCalls := 2 * h.sliceSize(); twoCalls > window { // the next arrives while one runs
-		window = max(window, min(twoCalls+window, h.roomForInputs(b)))
+		wanted = max(wanted, twoCalls+window)
+	}
+	if 2*h.sliceSize() > window || b.target-b.log.Len() > window {
+		window = max(window, min(wanted, h.roomForInputs(b)))
 	}
 	if b.readsByOwner() {
 		window = min(window, max(detourWindows*h.leastWindow()/max(h.stats.Live, 1), 2))
@@ -79,7 +87,7 @@ func (h *Holder) grantStep(b *binding) int {
 	if b.role == wire.Copying {
 		return h.window(b) / 2
 	}
-	return min(h.window(b), h.leastWindow()) / 2
+	return min(h.window(b), bulkWindows*h.leastWindow()) / 2
 }
 
 // roomForInputs is how many a binding has memory for. They take what it has claimed for their own state and

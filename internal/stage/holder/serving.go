@@ -163,7 +163,7 @@ func (h *Holder) release(b *binding) {
 	}
 	unsent := length - b.released
 	morePrompt := length < b.known-1 && b.log.Len() < b.computable() && !b.yielding
-	if morePrompt && h.costs.Run.Of(unsent) < promptChunkTime && unsent*h.outBytes < h.config.Window/4 {
+	if morePrompt && h.costs.Run.Of(unsent) < promptChunkTime && unsent*h.outBytes < bulkWindows*h.config.Window/2 {
 		return
 	}
 	b.released = max(b.released, length)
