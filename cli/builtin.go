@@ -22,6 +22,9 @@ type Builtin struct {
 	ActivationBytes int           `default:"64" help:"Output passed on per position, a multiple of 32. It costs bandwidth, and memory in the logs."`
 	StepDelay       time.Duration `default:"8ms" help:"Idle time that each stage adds to a token. It slows each stream and uses no CPU."`
 	CallCost        time.Duration `default:"0s" help:"Behave like a device: each call of the engine blocks this long, using no CPU, and takes at most 2,048 positions."`
+	Positions       int           `default:"131072" help:"The most positions of one generation, prompt and output together."`
+	HeavyStage      int           `default:"0" help:"The stage that --heavy-factor makes dearer."`
+	HeavyFactor     int           `default:"1" help:"Multiplies that stage's work and call cost, for a pipeline of unequal stages. The tokens stay the same."`
 }
 
 // Open implements [ModelFlags].
@@ -33,7 +36,7 @@ func (b *Builtin) Open(ctx context.Context) (Model, error) {
 	case "", "fake":
 		return fake.New(fake.Config{
 			Stages: b.Stages, Work: b.Work, StateBytes: b.StateBytes, ActivationBytes: b.ActivationBytes,
-			StepDelay: b.StepDelay, CallCost: b.CallCost,
+			StepDelay: b.StepDelay, CallCost: b.CallCost, Positions: b.Positions, HeavyStage: b.HeavyStage, HeavyFactor: b.HeavyFactor,
 		})
 	case "tiny":
 		return tiny.New(b.Stages)

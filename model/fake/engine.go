@@ -13,9 +13,11 @@ import (
 
 // engine runs one stage.
 type engine struct {
-	model  *Model
-	stage  int
-	hasher *hasher
+	model     *Model
+	stage     int
+	hasher    *hasher
+	callCost  time.Duration
+	extraWork int // rounds for each position, whose result is thrown away
 }
 
 func (e *engine) NewState(sampling model.Sampling) model.State {
@@ -46,7 +48,7 @@ func (e *engine) occupyDevice(batch []model.Step) error {
 	if positions > callPositions {
 		return fmt.Errorf("a call has %d positions, and the limit is %d", positions, callPositions)
 	}
-	time.Sleep(e.model.callCost)
+	time.Sleep(e.callCost)
 	return nil
 }
 
@@ -87,6 +89,9 @@ func (e *engine) advance(s *state, step *model.Step, offset int) {
 		sum = h.sum(append(append(h.message(), sum[:]...), earlier...))
 	}
 	s.latest = h.chain(sum, e.model.work)
+	if e.extraWork > 0 {
+		h.chain(sum, e.extraWork)
+	}
 
 	s.growing.Lock()
 	record, _ := s.positions.Space(1)

@@ -1,6 +1,6 @@
 // Package fake is a stand-in for a transformer. Each token is a hash of the whole history, and a
-// stage's state grows with every position and costs real CPU to recompute. It has up to 131,072
-// positions, ignores sampling, and has no end-of-text token.
+// stage's state grows with every position and costs real CPU to recompute. By default it has up to 131,072
+// positions. It ignores sampling, and has no end-of-text token.
 //
 // For position p at stage s, with H for SHA-256 and + for concatenation:
 //
@@ -20,6 +20,7 @@
 package fake
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -30,10 +31,11 @@ import (
 )
 
 const (
-	maxPositions = 128 << 10
-	vocabulary   = 1 << 16
+	defaultPositions = 128 << 10
+	vocabulary       = 1 << 16
 	// callPositions is the most that one call takes when calls have a cost.
-	callPositions = 2048
+	callPositions  = 2048
+	maxHeavyFactor = 1000
 )
 
 // Config is the model's shape and cost.
@@ -51,6 +53,10 @@ type Config struct {
 	// CallCost makes the engine behave like a device: each call blocks for this long, using no CPU,
 	// and takes at most 2,048 positions. It does not change the tokens.
 	CallCost time.Duration
+	// Positions is the most of one generation. Zero means 131,072.
+	Positions int
+	// Stage HeavyStage takes HeavyFactor times the Work and the CallCost of the others, and gives the same tokens. Zero means 1.
+	HeavyStage, HeavyFactor int
 }
 
 // Defaults returns the settings that the baton command uses.
@@ -60,10 +66,11 @@ func Defaults() Config {
 
 // Model is the fake model. It is a [model.Model], a [model.Tokenizer] and a [model.Interpreter].
 type Model struct {
-	spec     model.Spec
-	work     int
-	callCost time.Duration
-	states   *blocks.Pool
+	spec                    model.Spec
+	work                    int
+	callCost                time.Duration
+	heavyStage, heavyFactor int
+	states                  *blocks.Pool
 }
 
 // New returns the model, or an error that names the setting that is wrong.
@@ -86,7 +93,7 @@ func New(config Config) (*Model, error) {
 		Stages:          config.Stages,
 		ActivationBytes: config.ActivationBytes,
 		StateBytes:      config.StateBytes,
-		MaxPositions:    maxPositions,
+		MaxPositions:    cmp.Or(config.Positions, defaultPositions),
 		Vocabulary:      vocabulary,
 		StepDelay:       config.StepDelay,
 
@@ -96,7 +103,16 @@ func New(config Config) (*Model, error) {
 	if err := spec.Validate(); err != nil {
 		return nil, err
 	}
-	return &Model{spec: spec, work: config.Work, callCost: config.CallCost, states: blocks.NewPool(config.StateBytes)}, nil
+	if config.HeavyStage < 0 || config.HeavyStage >= config.Stages {
+		return nil, fmt.Errorf("heavy stage is %d, want 0 to %d", config.HeavyStage, config.Stages-1)
+	}
+	if config.HeavyFactor < 0 || config.HeavyFactor > maxHeavyFactor {
+		return nil, fmt.Errorf("heavy factor is %d, want 1 to %d", config.HeavyFactor, maxHeavyFactor)
+	}
+	return &Model{
+		spec: spec, work: config.Work, callCost: config.CallCost, states: blocks.NewPool(config.StateBytes),
+		heavyStage: config.HeavyStage, heavyFactor: max(config.HeavyFactor, 1),
+	}, nil
 }
 
 func checkSize(name string, size int) error {
@@ -114,5 +130,9 @@ func (m *Model) Load(stage int) (model.Engine, error) {
 	if stage < 0 || stage >= m.spec.Stages {
 		return nil, fmt.Errorf("stage is %d, want 0 to %d", stage, m.spec.Stages-1)
 	}
-	return &engine{model: m, stage: stage, hasher: newHasher()}, nil
+	e := &engine{model: m, stage: stage, hasher: newHasher(), callCost: m.callCost}
+	if stage == m.heavyStage {
+		e.callCost, e.extraWork = m.callCost*time.Duration(m.heavyFactor), m.work*(m.heavyFactor-1)
+	}
+	return e, nil
 }
