@@ -22,16 +22,23 @@ const (
 // outgoing is the exports that are not wholly sent, the oldest first.
 type outgoing struct {
 	exports []transfer
-	bytes   int64 // of those, and of the exports in the job. It is at most Holder.buffers and a piece for each.
+	bytes   int64 // of those, and of the exports in the job. It is at most Holder.ExportRoom and a piece for each.
 	piece   []byte
 }
 
 // exportBuffers[n] holds buffers of 1<<n bytes.
 var exportBuffers [bits.UintSize]sync.Pool
 
+// ExportRoom is the most bytes that exports may take on their way out. An engine that has long calls and cannot
+// export beside them needs a call's worth of the network's rate, so they may borrow memory that is idle.
+func (h *Holder) ExportRoom() int64 {
+	return max(h.buffers(), min(h.config.Memory/bufferShare, h.free()/4))
+}
+
 // exportSize is how many of some positions a copy has the memory to export at once.
 func (h *Holder) exportSize(positions int) int {
-	return min(positions, max(int(h.buffers()-h.outgoing.bytes)/h.copyBytes, h.PieceSize()))
+	positions = max(min(positions, max(MaxTransferBytes, int(h.ExportRoom()/2))/h.copyBytes), 1)
+	return min(positions, max(int(h.ExportRoom()-h.outgoing.bytes)/h.copyBytes, h.PieceSize()))
 }
 
 // PieceSize is the most positions of a copy in one message.

@@ -46,7 +46,11 @@ func (h *Holder) window(b *binding) int {
 	if b.role == wire.Copying {
 		// Its source exports for about a quarter of a call at a time. A holder of standbys alone has made no call yet.
 		exports := max(h.costs.Run.Of(0), h.config.WarmUpCall) / ByteTime
-		bytes := max(4*h.config.Window, min(int(exports), int(h.buffers())))
+		room := h.buffers()
+		if !b.caughtUp {
+			room = h.ExportRoom()
+		}
+		bytes := max(4*h.config.Window, min(int(exports), int(room)))
 		if b.in.Link != nil { // credit is given by halves
 			onTheirWay := h.scheduler.CopyRate().BytesIn(pace.Span(b.in.Link.Quickest()))
 			bytes = h.scaled(bytes, min(2*onTheirWay, int(h.buffers())))

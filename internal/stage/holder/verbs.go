@@ -68,7 +68,7 @@ func (h *Holder) AddExport(e Export, most int) int {
 	switch {
 	case !job.open:
 	case e.feed != nil && !e.feed.exporting:
-		h.startCopy(b, e.feed, h.exportSize(h.transferSize(most)))
+		h.startCopy(b, e.feed, h.exportSize(most))
 	case e.feed == nil && b.saving != nil && !b.saving.running && b.saving.next < b.saving.end:
 		h.startSave(b, h.transferSize(most), job.startedAt)
 	}

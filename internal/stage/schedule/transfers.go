@@ -240,6 +240,9 @@ func (s *scheduler) transferLimit(cost *costModel, paced bool) int {
 	betweenCalls := 0
 	if beside := paced && s.overlaps; s.sizes.mixed && !beside { // otherwise the next chance comes soon
 		betweenCalls = int(s.run.call() / 4 / holder.ByteTime)
+		if s.backlog.exposed > pace.MuchExposed && cost.knowsSlope() { // its measured time bounds it, below
+			betweenCalls = max(betweenCalls, int(s.holder.ExportRoom()))
+		}
 	}
 	if paced {
 		betweenCalls = min(betweenCalls, s.rate.BytesIn(exportCalls*s.run.call()))
