@@ -15,7 +15,7 @@ import (
 
 // A fast rate gets larger pieces, one in each pieceInterval. Beyond cachedBytes they would leave the processor's cache between two copies.
 const (
-	pieceInterval = 2 * time.Millisecond
+	pieceInterval = time.Millisecond
 	cachedBytes   = 500 << 10
 )
 

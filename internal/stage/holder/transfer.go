@@ -68,10 +68,29 @@ func (h *Holder) addTransfer(t transfer) []byte {
 	if t.from != nil && t.to != nil {
 		t.to.pins++
 	}
-	// An owner knows of the copies that it has asked for. Of the others it must be told.
-	job.watched = job.watched || b.unloading || t.from != nil && t.feed == nil && b.owner != nil || b.suspectIn(t.start)
+	job.watched = job.watched || t.isWatched()
 	job.transfers = append(job.transfers, t)
 	return t.bytes
+}
+
+// isWatched reports whether a transfer is announced. An owner knows of the copies that it has asked for, and must be told of the others.
+func (t *transfer) isWatched() bool {
+	b := t.binding()
+	return b.unloading || t.from != nil && t.feed == nil && b.owner != nil || b.suspectIn(t.start)
+}
+
+// Watched reports whether the export will need the engine alone. See side.go.
+func (e Export) Watched() bool {
+	t := transfer{from: e.from, feed: e.feed}
+	if e.feed != nil {
+		t.start = e.feed.Next()
+	}
+	return t.isWatched()
+}
+
+// ImportIsWatched is the same for a binding's next import.
+func (b *binding) ImportIsWatched() bool {
+	return b.copiesPrincipal() || (&transfer{to: b, start: b.loadFrom}).isWatched()
 }
 
 func (t *transfer) binding() *binding { return cmp.Or(t.from, t.to) }

@@ -132,7 +132,7 @@ func (s *scheduler) hasWorkAboveBatch(now clock.Time) bool {
 
 // needsOwnJob reports whether there is work to do that cannot join a call of tokens.
 func (s *scheduler) needsOwnJob(now clock.Time) bool {
-	return s.hasAwaitedExports() || s.imports.Len()+s.suspects.Len() > 0 || s.backgroundAt() <= now
+	return s.hasAwaitedExports() || s.importsTakeTurns() || s.suspects.Len() > 0 || s.backgroundAt() <= now
 }
 
 func (s *scheduler) Deadline(now clock.Time) clock.Time {
@@ -156,7 +156,7 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 		s.fillTokens(now)
 	case s.hasAwaitedExports():
 		s.fillExports(&s.job, awaitedRank)
-	case s.imports.Len() > 0 && !s.catchUpIsNext():
+	case s.importsTakeTurns() && !s.catchUpIsNext():
 		for s.imports.Len() > 0 && s.job.transferTime < max(sliceTime, s.run.call()) {
 			s.addImport(&s.job, s.imports.Pop(), false)
 		}
@@ -192,7 +192,7 @@ func (s *scheduler) tokensGoFirst(now clock.Time) bool {
 		return true
 	case s.tokensLast:
 		return s.rebuilds.Len() == 0 && !s.promptsAreDue(now)
-	case s.rebuilds.Len() > 0 && s.rebuilds.First().View().Role == wire.Current || s.imports.Len() > 0 && s.imports.First().View().Role == wire.Current:
+	case s.rebuilds.Len() > 0 && s.rebuilds.First().View().Role == wire.Current || s.importsTakeTurns() && s.imports.First().View().Role == wire.Current:
 		// Tokens briefly make way for a repair that a stream waits for. Summed over all stages, they wait
 		// at most half as long as that stream has.
 		deferral := min((now-s.rebuildsSince)/time.Duration(2*s.spec.Stages), maxSliceTime)

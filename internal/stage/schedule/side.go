@@ -6,12 +6,18 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// This file fills the side job, for an engine that moves state beside its calls. That job gets all the
-// transfers that no stream waits for, a piece at a time.
+// This file fills the side job, for an engine that moves state beside its calls. That job gets the imports that
+// streams wait for, and then the transfers that are paced, a piece at a time.
 
-// sideAt is when the side job may next start. Repairs go first, since they need the same core and the same cable.
+// importsTakeTurns reports whether the main job has imports to make.
+func (s *scheduler) importsTakeTurns() bool { return !s.overlaps && s.imports.Len() > 0 }
+
+// sideAt is when the side job may next start. Copies wait for repairs, which need the same core and the same cable.
 func (s *scheduler) sideAt() clock.Time {
-	if !s.overlaps || s.isRepairing() {
+	switch {
+	case s.overlaps && s.imports.Len() > 0:
+		return 0
+	case !s.overlaps || s.isRepairing():
 		return clock.Never
 	}
 	return s.pacedAt()
@@ -23,7 +29,11 @@ func (s *scheduler) FillSide(clock.Time) (expected time.Duration) {
 	if s.sizes.batch == 0 {
 		s.resize()
 	}
-	s.fillBackground(&s.side)
+	if s.imports.Len() > 0 {
+		s.addImport(&s.side, s.imports.Pop(), false)
+	} else {
+		s.fillBackground(&s.side)
+	}
 	return s.expectedOfTransfers(&s.side)
 }
 

@@ -109,7 +109,7 @@ func (s *scheduler) pieceAt() clock.Time {
 
 // QueueExport queues a save, or a copy whose standby has fallen far enough behind.
 func (s *scheduler) QueueExport(e holder.Export) {
-	v, piece := e.View(), s.transferLimit(&s.export, true)
+	v, piece := e.View(), s.transferLimit(&s.export, true, s.overlaps)
 	if v.PromptLeft > 1 {
 		v.Lag = max(v.Lag, int(promptCopyTime/max(s.sizes.bulk, 1)))
 	}
@@ -216,7 +216,7 @@ func (s *scheduler) fillExports(job *job, least uint8) {
 }
 
 func (s *scheduler) addExport(job *job, e holder.Export, paced bool) {
-	count := s.holder.AddExport(e, s.transferLimit(&s.export, paced))
+	count := s.holder.AddExport(e, s.transferLimit(&s.export, paced, job == &s.side && !e.Watched()))
 	s.countTransfer(job, &s.export, count)
 	if e.IsCopy() {
 		job.unsent += max(count-s.holder.PieceSize(), 0)
@@ -230,15 +230,19 @@ func (s *scheduler) addImport(job *job, b *holder.Binding, putOff bool) {
 		s.holder.Requeue(b)
 		return
 	}
-	count := s.holder.AddImport(b, s.transferLimit(&s.load, putOff))
+	count := s.holder.AddImport(b, s.transferLimit(&s.load, putOff, job == &s.side && !b.ImportIsWatched()))
 	s.countTransfer(job, &s.load, count)
 	job.rebuilds = job.rebuilds || count > 0 && !putOff
 }
 
-// transferLimit is the most positions in one export or import.
-func (s *scheduler) transferLimit(cost *costModel, paced bool) int {
+// transferLimit is the most positions in one export or import. One that runs beside the calls can be small, since the next follows at once.
+func (s *scheduler) transferLimit(cost *costModel, paced, beside bool) int {
 	betweenCalls := 0
-	if beside := paced && s.overlaps; s.sizes.mixed && !beside { // otherwise the next chance comes soon
+	switch {
+	case beside && paced:
+	case beside:
+		betweenCalls = holder.MaxTransferBytes
+	case s.sizes.mixed: // otherwise calls are short, and the next chance comes soon
 		betweenCalls = int(s.run.call() / 4 / holder.ByteTime)
 		if s.backlog.exposed > pace.MuchExposed && cost.knowsSlope() { // its measured time bounds it, below
 			betweenCalls = max(betweenCalls, int(s.holder.ExportRoom()))
