@@ -58,7 +58,7 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 		s.takeLocated(p, m, now)
 	case *wire.Introductions:
 		s.takeIntroductions(l, m, now)
-	case *wire.Judged, *wire.Precedent, *wire.Findings, *wire.CheckDue, *wire.Checked, *wire.Convictions:
+	case *wire.Judged, *wire.Answers, *wire.Pages, *wire.Passed, *wire.Checked, *wire.Convictions:
 		s.checks.inbox = append(s.checks.inbox, heard{l, m})
 	}
 }
@@ -82,6 +82,7 @@ func (s policy) Changed(g *owner.Generation) { s.noteChange(g) }
 func (s policy) Ended(g *owner.Generation, err error, _ clock.Time) {
 	plan := planOf(g)
 	plan.setHome(nil)
+	s.admission.setRepairing(plan, false)
 	s.running.Remove(g, plan.indexed)
 	s.admission.accountsOf(isBatch(g)).ended(plan, g.Length(), err)
 }
