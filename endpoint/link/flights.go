@@ -52,10 +52,16 @@ func (s *Session) provedFast() bool {
 
 func (s *Session) inFlight() bool { return s.flight.last > s.out.acked }
 
+// windowIsFull is [Session.Congested] with the window that the path has earned.
+func (s *Session) windowIsFull() bool {
+	return s.Congested() && s.out.bytes >= min(BulkWindow+s.earned.Bytes(s.Quickest(), s.table.now), maxBulkWindow)
+}
+
 // Room is the most bulk data that the next message should have. At 0 it should wait.
+// A path that has just carried more than BulkWindow in a round trip may have as much again on its way.
 func (s *Session) Room() int {
 	switch {
-	case s.Congested() || s.inFlight():
+	case s.windowIsFull() || s.inFlight():
 		return 0
 	case s.provedFast():
 		return math.MaxInt

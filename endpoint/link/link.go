@@ -22,7 +22,7 @@ import (
 // MaxMessage is the largest message that a session carries.
 const MaxMessage = 3 << 20
 
-// BulkWindow is the unacknowledged bytes beyond which bulk data waits, unless the path has shown that it carries more in a round trip.
+// BulkWindow is the unacknowledged bytes beyond which bulk data waits. See also [Session.Room].
 const BulkWindow = 1 << 20
 
 // maxBulkWindow is the most that a path can earn: 10 Gbit/s over a round trip of 13 ms.

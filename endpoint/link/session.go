@@ -154,9 +154,7 @@ func (s *Session) Release() {
 func (s *Session) Persist(patient bool) { s.patient = patient }
 
 // Congested reports whether bulk data should wait, so that urgent messages never queue behind much.
-func (s *Session) Congested() bool {
-	return s.out.bytes >= BulkWindow && s.out.bytes >= min(BulkWindow+s.earned.Bytes(s.Quickest(), s.table.now), maxBulkWindow)
-}
+func (s *Session) Congested() bool { return s.out.bytes >= BulkWindow }
 
 // Greeted reports whether the peer has ever answered.
 func (s *Session) Greeted() bool { return s.everUp }
