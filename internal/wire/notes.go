@@ -76,6 +76,9 @@ func (m *Notes) fields(c *codec.Codec) {
 
 // RoomForNotes is how many notes of at most some size the next [Notes] on a link should have. At 0 it should wait.
 func RoomForNotes(s *link.Session, noteBytes int) int {
+	if s.Congested() { // they share the link with tokens, and no stream needs them at the network's rate
+		return 0
+	}
 	size := NoteOverhead + noteBytes
 	return (min(s.Room(), maxNotesBytes) + size - 1) / size
 }
