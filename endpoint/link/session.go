@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/base/pace"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -49,7 +50,8 @@ type Session struct {
 	out       outbox
 	burst     burst
 	flight    flight
-	sent      uint64 // the last frame put on conn
+	earned    pace.Window // beyond BulkWindow
+	sent      uint64      // the last frame put on conn
 	spokeAt   clock.Time
 	ackedAt   clock.Time
 	waitingAt clock.Time // since when the outbox has had no acknowledgement
