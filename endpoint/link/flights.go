@@ -54,7 +54,7 @@ func (s *Session) inFlight() bool { return s.flight.last > s.out.acked }
 
 // windowIsFull is [Session.Congested] with the window that the path has earned.
 func (s *Session) windowIsFull() bool {
-	return s.Congested() && s.out.bytes >= min(BulkWindow+s.earned.Bytes(s.Quickest(), s.table.now), maxBulkWindow)
+	return s.Congested() && s.out.bytes >= min(BulkWindow+s.earned.Bytes(s.QuickestEver(), s.table.now), maxBulkWindow)
 }
 
 // Room is the most bulk data that the next message should have. At 0 it should wait.

@@ -77,3 +77,41 @@ func TestFlightsThatArriveWholeKeepAThinCablesQueueShort(t *testing.T) {
 		exchange(a, b, now, nil)
 	}
 }
+
+func TestAFastPathEarnsMoreThanTheBulkWindow(t *testing.T) {
+	if _, most := sendBulk(time.Millisecond, 0); most < 2*BulkWindow {
+		t.Errorf("a path with no limit got at most %d bytes in a round trip", most)
+	}
+}
+
+// The sender always has more, so the queue never empties, and every recent round trip is long.
+func TestAStandingQueueEarnsNoWindow(t *testing.T) {
+	const perByte = 40 * time.Nanosecond // 200 Mbit/s
+	a, b := newSide("a", 1), newSide("b", 2)
+	session, now := a.Dial(b.self, false, began), began
+	for ; now < began+3*sweepEvery; now += sweepEvery { // a table that has just woken times no round trip
+		exchange(a, b, now, nil)
+	}
+	var cable [][]byte
+	most, piece := 0, make([]byte, maxChunkBytes)
+	for end := now + 3*quickestFor; now < end; {
+		a.Renew(now+time.Minute, now)
+		b.Renew(now+time.Minute, now)
+		for room := session.Room(); room > 0; room = session.Room() {
+			session.Send(piece[:min(room, len(piece))], nil)
+			session.SentBulk()
+		}
+		a.Flush(now)
+		cable, a.unsent, most = append(cable, a.unsent...), nil, max(most, session.out.bytes)
+		now += perByte * time.Duration(len(cable[0]))
+		b.Received(b.conn, cable[0], now)
+		b.Flush(now)
+		for _, ack := range b.unsent {
+			a.Received(a.conn, ack, now)
+		}
+		cable, b.unsent, b.messages = cable[1:], nil, nil
+	}
+	if most > 2*BulkWindow {
+		t.Errorf("%d bytes were on their way", most)
+	}
+}

@@ -135,7 +135,7 @@ func (s *Session) takeHeader(h *header, now clock.Time) {
 	if before := s.out.bytes; s.out.ack(h.received) {
 		s.noteAcked(before-s.out.bytes, now)
 		if before >= ackBytes {
-			s.earned.Confirm(before-s.out.bytes, s.Quickest(), now)
+			s.earned.Confirm(before-s.out.bytes, s.QuickestEver(), now)
 		}
 		s.noteLanded(h.sentAt, now)
 		s.waitingAt, s.ackedAt = now, now

@@ -231,6 +231,9 @@ func (s *Session) Queueing() time.Duration { return s.queueing.time() }
 // Quickest is the shortest recent round trip.
 func (s *Session) Quickest() time.Duration { return s.queueing.least() }
 
+// QuickestEver is the shortest of all. A window must be sized by that, or its own queue would pass for a longer path, and widen it.
+func (s *Session) QuickestEver() time.Duration { return s.queueing.quickestEver }
+
 // Translate turns a deadline on our clock into one on the peer's clock that comes no later.
 //
 // The peer read its clock before its nonce arrived here, so any delay only makes the result

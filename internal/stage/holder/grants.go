@@ -35,7 +35,7 @@ func (h *Holder) halfWindow() int { return max(h.config.Window/4, 1) }
 
 // windowBytes is how much of copies may be on its way over a link.
 func (h *Holder) windowBytes(s *link.Session) int {
-	return max(2*h.halfWindow(), min(h.windowOf(s).earned.Bytes(s.Quickest(), h.tickedAt), int(h.buffers()/2)))
+	return max(2*h.halfWindow(), min(h.windowOf(s).earned.Bytes(s.QuickestEver(), h.tickedAt), int(h.buffers()/2)))
 }
 
 // grantBytes is the most in one grant. After a larger one the rate would keep the sender waiting for long.
@@ -91,7 +91,7 @@ func (h *Holder) takeGrant(s *link.Session, bytes int, now clock.Time) {
 	h.timeTrip(s, 0, now)
 	w := h.windowOf(s)
 	w.sent -= bytes
-	w.earned.Confirm(bytes, s.Quickest(), now)
+	w.earned.Confirm(bytes, s.QuickestEver(), now)
 	h.offerCopiesOn(s)
 }
 
