@@ -187,6 +187,10 @@ test-gguf: ## Build and test it, with a stage killed in mid-answer
 test-gguf-architectures: ## Prove that each architecture which it serves is exact when cut into stages
 	$(MAKE) -C gguf test-architectures
 
+.PHONY: bench-llama-cpp
+bench-llama-cpp: ## Compare baton-gguf with llama-server and RPC; needs micromamba, or MODELS=/paths/to/gguf. BENCH=--help lists options
+	$(MAKE) -C gguf bench
+
 .PHONY: lint-page
 lint-page: internal/operate/dashboard/node_modules ## Check the live page's script with tsc and eslint
 	cd internal/operate/dashboard && npm run check

@@ -51,3 +51,34 @@ test-architectures: native $(WORK)/peers/bin/test-llama-archs
 	done
 	go test -count=1 $(GO_FLAGS) ./internal/native -run '^TestModels$$' -args -models '$(WORK)/architectures/*.gguf'
 	rm -r $(WORK)/architectures
+
+# The benchmark's models are converted from their publisher's weights.
+MODELS  ?= $(WORK)/models/SmolLM2-135M-Instruct-Q8_0.gguf $(WORK)/models/SmolLM2-1.7B-Instruct-Q4_K_M.gguf
+CONVERT := $(BIN)/.gguf-convert/bin/python
+
+$(CONVERT):
+	micromamba create -qy -p $(BIN)/.gguf-convert -c conda-forge python=3.12 pytorch-cpu=2.13.0 transformers=5.17.0 sentencepiece
+
+$(WORK)/models/%.f16: | $(CONVERT) $(SOURCE)/unpacked
+	mkdir -p $(@D)
+	$(CONVERT) -c 'import huggingface_hub as h; h.snapshot_download("HuggingFaceTB/$*", local_dir="$@.d", allow_patterns=["config.json", "tokenizer*", "model.safetensors"])'
+	$(CONVERT) $(SOURCE)/convert_hf_to_gguf.py $@.d --outtype f16 --outfile $@ >$@.log 2>&1 || { tail $@.log; false; }
+	rm -r $@.d $@.log
+
+$(WORK)/models/%-Q8_0.gguf: $(WORK)/models/%.f16 | $(WORK)/peers/bin/llama-quantize
+	$| $< $@ Q8_0 >/dev/null 2>&1
+
+$(WORK)/models/%-Q4_K_M.gguf: $(WORK)/models/%.f16 | $(WORK)/peers/bin/llama-quantize
+	$| $< $@ Q4_K_M >/dev/null 2>&1
+
+.DELETE_ON_ERROR:
+.PRECIOUS: $(WORK)/peers/bin/%
+
+.PHONY: bench-build
+bench-build: build $(WORK)/peers/bin/llama-server $(WORK)/peers/bin/ggml-rpc-server $(MODELS)
+	rm -f $(WORK)/bench
+	go build $(GO_FLAGS) -o $(WORK)/bench ./bench
+
+.PHONY: bench
+bench: bench-build
+	$(WORK)/bench --baton $(BIN)/baton-gguf --peers $(WORK)/peers/bin --texts $(SOURCE)/docs $(BENCH) $(MODELS)
