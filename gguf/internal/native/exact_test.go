@@ -193,9 +193,9 @@ func TestEveryTypeOfWeightsIsExactAndAgreesWithLlamaCpp(t *testing.T) {
 	for _, weights := range testmodel.Types {
 		t.Run(weights.Name, func(t *testing.T) {
 			t.Parallel()
-			tolerance := floatTolerance
-			if strings.Contains(weights.Name, "Q") {
-				tolerance = quantizedTolerance
+			tolerance := quantizedTolerance
+			if slices.Contains([]string{"F32", "F16", "BF16"}, weights.Name) {
+				tolerance = floatTolerance
 			}
 			off, err := prove(open(t, testmodel.Write(t, testmodel.Config{Type: weights, Layers: 3})), 300, tolerance)
 			if t.Log(off); err != nil {

@@ -20,12 +20,14 @@ type Type struct {
 	scale                uint16
 }
 
-// Types has those with kernels of their own, and then two that go to ggml. Each one's scale makes a weight about 0.05.
+// Types has those with kernels of their own, and last one that goes to ggml. Each one's scale makes a weight about 0.05.
 var Types = []Type{
 	F32, {"F16", 1, 1, 2, 0, 0, 0}, {"BF16", 30, 1, 2, 0, 0, 0},
 	{"Q4_0", 2, 32, 18, 0, 1, 0x2000}, {"Q5_0", 6, 32, 22, 0, 1, 0x1c00}, Q8,
 	{"Q4_K", 12, 256, 144, 0, 2, 0x0800}, {"Q5_K", 13, 256, 176, 0, 2, 0x0400}, {"Q6_K", 14, 256, 210, 208, 1, 0},
-	{"Q3_K", 11, 256, 110, 108, 1, 0x1400}, {"IQ4_NL", 20, 32, 18, 0, 1, 0x1000},
+	{"Q3_K", 11, 256, 110, 108, 1, 0x1000}, {"IQ4_NL", 20, 32, 18, 0, 1, 0x1000}, {"IQ4_XS", 23, 256, 136, 0, 1, 0},
+	{"Q4_1", 3, 32, 20, 0, 2, 0x2000}, {"Q5_1", 7, 32, 24, 0, 2, 0x1800}, {"MXFP4", 39, 32, 17, 0, 0, 0},
+	{"Q2_K", 10, 256, 84, 80, 2, 0x1000},
 }
 
 // The types that most tests use.
@@ -233,6 +235,12 @@ func (w *writer) block(t Type) {
 	sign := uint16(w.random.IntN(2)) << 15
 	for i := range t.scaleCount {
 		binary.LittleEndian.PutUint16(w.data[start+t.scalesAt+2*i:], sign|t.scale+uint16(w.random.IntN(0x400)+i*0xc00))
+	}
+	switch t.Name {
+	case "Q4_1", "Q5_1": // their mins are added
+		w.data[start+3] ^= 0x80
+	case "MXFP4":
+		w.data[start] = byte(120 + w.random.IntN(2))
 	}
 }
 

@@ -1,5 +1,8 @@
 #include "graph.h"
 
+#include <ggml-cpu/ggml-cpu-impl.h>
+#include <ggml-cpu/binary-ops.h>
+#include <ggml-cpu/ops.h>
 #include <ggml-impl.h>
 
 #include <algorithm>
@@ -21,11 +24,29 @@ T *row_of(const ggml_tensor *t, size_t i1, size_t i2 = 0) {
     return reinterpret_cast<T *>(static_cast<char *>(t->data) + i1 * t->nb[1] + i2 * t->nb[2]);
 }
 
+// by_rows returns ggml's function for an operation that computes each row apart, and whose threads never wait for each other.
+auto by_rows(ggml_op op) -> void (*)(const ggml_compute_params *, ggml_tensor *) {
+    switch (op) {
+    case GGML_OP_ADD: return ggml_compute_forward_add;
+    case GGML_OP_MUL: return ggml_compute_forward_mul;
+    case GGML_OP_RMS_NORM: return ggml_compute_forward_rms_norm;
+    case GGML_OP_ROPE: return ggml_compute_forward_rope;
+    case GGML_OP_GLU: return ggml_compute_forward_glu;
+    default: return nullptr;
+    }
+}
+
+// Fewer floats than this are not worth another core.
+constexpr int64_t least_floats_per_task = 8 << 10;
+
 }  // namespace
 
 // Call is what a replaced node remembers. It is kept in the node's parameters, after ggml's own.
 struct Graph::Call {
-    const Matrix *matrix = nullptr;
+    union {
+        const Matrix *matrix = nullptr;
+        ggml_tensor *original;
+    };
     int layer = 0;  // counted from the stage's first
     float scale = 0, soft_cap = 0;
     bool values = false;  // and not keys
@@ -76,7 +97,7 @@ void Graph::run(const std::vector<Span> &all) {
 void Graph::visit(ggml_tensor *node) {
     if (phase == Phase::start) {
         phase = node->extra ? Phase::reused : is_first ? Phase::within : Phase::before;
-        if (!node->extra) node->extra = this;
+        if (!node->extra) node->extra = this, originals.clear();
     }
     if (phase == Phase::reused || !(node->flags & GGML_TENSOR_FLAG_COMPUTE)) return;
     auto require_residual = [&] {
@@ -133,7 +154,10 @@ void Graph::keep(ggml_tensor *node) {
                 "it attends in a way that has no kernel");
         return replace(node, &Graph::attend, call);
     }
-    default: return;
+    default:
+        if (!by_rows(node->op) || node->type != GGML_TYPE_F32 || ggml_nelements(node) < 2 * least_floats_per_task) return;
+        call.original = &originals.emplace_back(*node);
+        return replace(node, &Graph::spread, call);
     }
 }
 
@@ -174,6 +198,15 @@ void Graph::feed(ggml_tensor *node, const Call &) {
 }
 
 void Graph::multiply(ggml_tensor *node, const Call &call) { call.matrix->multiply(node, scratch, pool); }
+
+void Graph::spread(ggml_tensor *node, const Call &call) {
+    const int tasks = std::min<int64_t>(ggml_nelements(node) / least_floats_per_task, pool.threads());
+    row_scratch.resize(std::max<size_t>(row_scratch.size(), (node->ne[0] + CACHE_LINE_SIZE_F32) * tasks));
+    pool.run(tasks, [&](int task) {
+        ggml_compute_params params{task, tasks, row_scratch.size() * sizeof(float), row_scratch.data(), nullptr, false};
+        by_rows(call.original->op)(&params, call.original);
+    });
+}
 
 void Graph::remember(ggml_tensor *node, const Call &call) {
     // A task is what one span has in one page, so that no two write to the same memory.

@@ -5,6 +5,7 @@
 // have made. So a layer is the same computation in every slicing, whatever depends on its number.
 // Products, attention and writes to the cache become calls of our own kernels.
 #pragma once
+#include <deque>
 #include <unordered_map>
 
 #include "matrix.h"
@@ -45,6 +46,7 @@ private:
     void replace(ggml_tensor *node, void (Graph::*method)(ggml_tensor *, const Call &), Call call);
     void feed(ggml_tensor *node, const Call &call);
     void multiply(ggml_tensor *node, const Call &call);
+    void spread(ggml_tensor *node, const Call &call);
     void remember(ggml_tensor *node, const Call &call);
     void attend(ggml_tensor *node, const Call &call);
 
@@ -55,11 +57,13 @@ private:
     llama_batch_ext_ptr batch;
     std::unordered_map<const ggml_tensor *, Matrix> matrices;
     Matrix::Scratch scratch;
+    std::vector<float> row_scratch;
 
     // Of the present graph, which llama.cpp keeps while calls have the same shape.
     enum class Phase { start, before, within, after, reused } phase = Phase::start;
     std::string input_name, output_name;
     ggml_tensor *output = nullptr;
+    std::deque<ggml_tensor> originals;  // of the nodes that are spread over threads
 
     // Of the present call.
     const std::vector<Span> *spans = nullptr;

@@ -3,6 +3,7 @@
 // Quantized weights keep their codes and scales, in another order. Inputs are rounded to 8 bits in
 // blocks of 32, as ggml does for Q8_0. A block's sum is an integer, and so has no rounding.
 #define GGML_COMMON_DECL_CPP
+#define GGML_COMMON_IMPL_CPP
 #include <ggml-common.h>
 
 #include "kernel_vectors.h"
@@ -21,7 +22,7 @@ INLINE void store_outputs(float *out, const Floats (&sums)[2], int count) {
 }
 
 // A group is what one block of a GGUF tensor says, spelt out. A weight is
-// scale * scales[part] * (code - offset) - min_scale * mins[part].
+// scale * scales[part] * (values(code) - offset) - min_scale * mins[part].
 struct Group {
     Half scale, min_scale;
     int8_t scales[16], mins[8];
@@ -34,23 +35,78 @@ struct Layout {
     using Block = B;
     static constexpr int bits = bits_, group = group_, part = part_, offset = offset_, parts = group / part;
     static constexpr bool has_mins = has_mins_, has_scales = parts > 1;
+    static constexpr int value_bits = bits;
+    INLINE Ints values(Ints codes) { return codes; }
+    INLINE Floats load_scales(const uint8_t *p) { return load_halves(p); }
     // In a stripe, a group is these arrays, each with an entry for every row.
     static constexpr size_t min_scale_at = 2 * width, scales_at = min_scale_at + has_mins * 2 * width,
-                            mins_at = scales_at + has_scales * parts * width, codes_at = mins_at + has_mins * parts * width,
+                            mins_at = scales_at + has_scales * parts * width, codes_at = mins_at + has_scales * has_mins * parts * width,
                             bytes = codes_at + group * bits / 8 * width;
 };
 
+void read_nibbles(const uint8_t *bytes, uint8_t *codes) {
+    for (int i = 0; i < 16; i++) codes[i] = bytes[i] & 15, codes[16 + i] = bytes[i] >> 4;
+}
+
+void read_fifth_bits(const uint8_t *bytes, uint8_t *codes) {
+    for (int i = 0; i < 32; i++) codes[i] |= (bytes[i / 8] >> i % 8 & 1) << 4;
+}
+
+// A block with mins begins with two scales. In Q4_1 and Q5_1 the second is added, and so changes its sign here.
+void read_two_scales(const void *b, Group &g, Half sign) {
+    g.scale = load<Half>(b), g.min_scale = load<Half>(static_cast<const char *>(b) + 2) ^ sign;
+}
+
 struct Q4_0 : Layout<block_q4_0, 4, 32, 32, 8> {
-    static void read(const Block &b, Group &g) {
-        g.scale = b.d;
-        for (int i = 0; i < 16; i++) g.codes[i] = b.qs[i] & 15, g.codes[16 + i] = b.qs[i] >> 4;
-    }
+    static void read(const Block &b, Group &g) { g.scale = b.d, read_nibbles(b.qs, g.codes); }
+};
+
+struct Q4_1 : Layout<block_q4_1, 4, 32, 32, 0, true> {
+    static void read(const Block &b, Group &g) { read_two_scales(&b, g, 0x8000), read_nibbles(b.qs, g.codes); }
 };
 
 struct Q5_0 : Layout<block_q5_0, 5, 32, 32, 16> {
+    static void read(const Block &b, Group &g) { g.scale = b.d, read_nibbles(b.qs, g.codes), read_fifth_bits(b.qh, g.codes); }
+};
+
+struct Q5_1 : Layout<block_q5_1, 5, 32, 32, 0, true> {
+    static void read(const Block &b, Group &g) { read_two_scales(&b, g, 0x8000), read_nibbles(b.qs, g.codes), read_fifth_bits(b.qh, g.codes); }
+};
+
+// A code of these types stands for one of 16 signed bytes.
+template <class Block, int group, const int8_t *table>
+struct Tabled : Layout<Block, 4, group, 32, byte_offset> {
+    static constexpr int value_bits = 8;
+    INLINE Ints values(Ints codes) { return look_up(_mm_add_epi8(load<__m128i>(table), _mm_set1_epi8(char(byte_offset))), codes); }
+};
+
+struct IQ4_NL : Tabled<block_iq4_nl, 32, kvalues_iq4nl> {
+    static void read(const Block &b, Group &g) { g.scale = b.d, read_nibbles(b.qs, g.codes); }
+};
+
+struct IQ4_XS : Tabled<block_iq4_xs, 256, kvalues_iq4nl> {
     static void read(const Block &b, Group &g) {
         g.scale = b.d;
-        for (int i = 0; i < 32; i++) g.codes[i] = (b.qs[i % 16] >> i / 16 * 4 & 15) | (b.qh[i / 8] >> i % 8 & 1) << 4;
+        for (int part = 0; part < 8; part++) {
+            g.scales[part] = ((b.scales_l[part / 2] >> part % 2 * 4 & 15) | (b.scales_h >> 2 * part & 3) << 4) - 32;
+            read_nibbles(b.qs + 16 * part, g.codes + 32 * part);
+        }
+    }
+};
+
+// Its scale is 2 to the power of e - 128, which is kept as the top half of a float.
+struct MXFP4 : Tabled<block_mxfp4, 32, kvalues_mxfp4> {
+    static void read(const Block &b, Group &g) { g.scale = most(b.e - 1, 0) << 7, read_nibbles(b.qs, g.codes); }
+    INLINE Floats load_scales(const uint8_t *p) { return Floats(load_shorts(p) << 16); }
+};
+
+struct Q3_K : Layout<block_q3_K, 3, 256, 16, 4> {
+    static void read(const Block &b, Group &g) {
+        g.scale = b.d;
+        for (int part = 0; part < 16; part++)
+            g.scales[part] = ((b.scales[part % 8] >> part / 8 * 4 & 15) | (b.scales[8 + part % 4] >> part / 4 * 2 & 3) << 4) - 32;
+        for (int eighth = 0; eighth < 8; eighth++)
+            for (int i = 0; i < 32; i++) g.codes[32 * eighth + i] = (b.qs[eighth / 4 * 32 + i] >> eighth % 4 * 2 & 3) | (b.hmask[i] >> eighth & 1) << 2;
     }
 };
 
@@ -61,10 +117,10 @@ struct Q8_0 : Layout<block_q8_0, 8, 32, 32, byte_offset> {
     }
 };
 
-// Q4_K and Q5_K begin with two scales, and pack eight more and eight mins into 12 bytes.
+// Q4_K and Q5_K pack eight scales and eight mins into 12 bytes.
 template <class Block>
 void read_nibbles_and_scales(const Block &b, Group &g) {
-    memcpy(&g.scale, &b, 2), memcpy(&g.min_scale, reinterpret_cast<const char *>(&b) + 2, 2);
+    read_two_scales(&b, g, 0);
     for (int i = 0; i < 4; i++) {
         g.scales[i] = b.scales[i] & 63, g.scales[4 + i] = (b.scales[8 + i] & 15) | b.scales[i] >> 6 << 4;
         g.mins[i] = b.scales[4 + i] & 63, g.mins[4 + i] = b.scales[8 + i] >> 4 | b.scales[4 + i] >> 6 << 4;
@@ -98,28 +154,29 @@ struct Q6_K : Layout<block_q6_K, 6, 256, 16, 32> {
 };
 
 // A quad is four codes of a row, one in each byte of a word. A block's eight quads take as many words
-// as a code has bits. Below 8 bits, the first four words have the low nibbles, and the others the rest.
+// as a code has bits: first those with the codes' low 8, 4 or 2 bits, and then those with the rest.
 template <int bits>
-void pack_quads(const uint8_t *codes, uint32_t (&words)[8]) {
-    for (int q = 0; q < 8; q++) {
-        uint32_t quad = load<uint32_t>(codes + 4 * q);
-        if (bits == 8) words[q] = quad;
-        if (bits < 8) words[q / 2] |= (quad & 0x0f0f0f0f) << q % 2 * 4;
-        if (bits == 5) words[4] |= (quad >> 4 & 0x01010101) << q;
-        if (bits == 6) words[4 + q / 4] |= (quad >> 4 & 0x03030303) << q % 4 * 2;
-    }
-}
+struct Quads {
+    static constexpr int low = bits == 8 ? 8 : bits >= 4 ? 4 : 2, high = bits - low;
+    static constexpr uint32_t mask(int count) { return 0x01010101u * ((1 << count) - 1); }
 
-template <int bits>
-INLINE Ints unpack_quad(const uint8_t *words, int q) {
-    auto word = [words](int i) { return load<Ints>(words + i * 4 * width); };
-    auto to_fifth_bit = [](Ints v, int from) { return from < 4 ? v << (4 - from) : v >> (from - 4); };
-    if (bits == 8) return word(q);
-    Ints low = word(q / 2) >> q % 2 * 4 & 0x0f0f0f0f;
-    if (bits == 5) return low | (to_fifth_bit(word(4), q) & 0x10101010);
-    if (bits == 6) return low | (to_fifth_bit(word(4 + q / 4), q % 4 * 2) & 0x30303030);
-    return low;
-}
+    static void pack(const uint8_t *codes, uint32_t (&words)[8]) {
+        for (int q = 0; q < 8; q++) {
+            uint32_t quad = load<uint32_t>(codes + 4 * q);
+            words[q * low / 8] |= (quad & mask(low)) << q * low % 8;
+            if constexpr (high > 0) words[low + q * high / 8] |= (quad >> low & mask(high)) << q * high % 8;
+        }
+    }
+
+    INLINE Ints unpack(const uint8_t *words, int q) {
+        auto word = [words](int i) { return load<Ints>(words + i * 4 * width); };
+        Ints codes = word(q * low / 8) >> q * low % 8 & int32_t(mask(low));
+        if constexpr (high == 0) return codes;
+        const int from = q * high % 8;
+        Ints rest = word(low + q * high / 8);
+        return codes | ((from < low ? rest << (low - from) : rest >> (from - low)) & int32_t(mask(high) << low));
+    }
+};
 
 struct Input {
     int8_t codes[block];
@@ -151,7 +208,7 @@ struct Quantized {
                 }
                 for (int b = 0; b < L::group / block; b++) {
                     uint32_t words[8] = {};
-                    pack_quads<L::bits>(g.codes + b * block, words);
+                    Quads<L::bits>::pack(g.codes + b * block, words);
                     for (int i = 0; i < L::bits; i++) memcpy(stripe + L::codes_at + 4 * ((b * L::bits + i) * width + row), &words[i], 4);
                 }
             }
@@ -180,7 +237,7 @@ struct Quantized {
 
     template <int n>
     static void tile(const uint8_t *group, int columns, const void *const *inputs, float *const *outputs, int row, int count) {
-        constexpr int quads = L::part / 4;
+        constexpr int quads = L::part / 4, run = least(quads, most_dots(L::value_bits));
         Floats sums[n][2] = {};
         for (int at = 0; at < columns / block; group += L::bytes) {
             for (int b = 0; b < L::group / block; b++, at++) {
@@ -191,18 +248,23 @@ struct Quantized {
                 UNROLLED for (int p = 0; p < block / L::part; p++) {
                     Ints dots[n][2];
                     UNROLLED for (int i = 0; i < n; i++) dots[i][0] = dots[i][1] = splat_int(L::offset ? input(i).starts[p] : 0);
-                    UNROLLED for (int q = p * quads; q < (p + 1) * quads; q++) {
-                        Ints low = unpack_quad<L::bits>(words, q), high = unpack_quad<L::bits>(words + 4 * lanes, q);
-                        UNROLLED for (int i = 0; i < n; i++) {
-                            Ints x = splat_int(load<int32_t>(input(i).codes + 4 * q));
-                            dots[i][0] = dot<L::bits>(dots[i][0], low, x), dots[i][1] = dot<L::bits>(dots[i][1], high, x);
+                    UNROLLED for (int first = p * quads; first < (p + 1) * quads; first += run) {
+                        Ints some[n][2] = {};
+                        UNROLLED for (int q = first; q < first + run; q++) {
+                            Ints low = L::values(Quads<L::bits>::unpack(words, q)), high = L::values(Quads<L::bits>::unpack(words + 4 * lanes, q));
+                            UNROLLED for (int i = 0; i < n; i++) {
+                                Ints x = splat_int(load<int32_t>(input(i).codes + 4 * q));
+                                some[i][0] = dot<L::value_bits>(some[i][0], low, x), some[i][1] = dot<L::value_bits>(some[i][1], high, x);
+                            }
                         }
+                        UNROLLED for (int i = 0; i < n; i++) dots[i][0] += widen(some[i][0]), dots[i][1] += widen(some[i][1]);
                     }
                     UNROLLED for (int v = 0; v < 2; v++) {
                         size_t part = (b * (block / L::part) + p) * width + v * lanes;
-                        Floats scale = load_halves(group + 2 * v * lanes), min = {};
+                        Floats scale = L::load_scales(group + 2 * v * lanes), min = {};
                         if (L::has_scales) scale *= to_floats(load_bytes(group + L::scales_at + part));
-                        if (L::has_mins) min = load_halves(group + L::min_scale_at + 2 * v * lanes) * to_floats(load_bytes(group + L::mins_at + part));
+                        if (L::has_mins) min = load_halves(group + L::min_scale_at + 2 * v * lanes);
+                        if (L::has_mins && L::has_scales) min *= to_floats(load_bytes(group + L::mins_at + part));
                         UNROLLED for (int i = 0; i < n; i++) {
                             Floats term = to_floats(dots[i][v]) * scale;
                             if (L::has_mins) term = fma(min, splat(input(i).minus_sum), term);
@@ -272,6 +334,12 @@ const Product *ISA::product(ggml_type type) {
     case GGML_TYPE_Q4_0: return &Quantized<Q4_0>::product;
     case GGML_TYPE_Q5_0: return &Quantized<Q5_0>::product;
     case GGML_TYPE_Q8_0: return &Quantized<Q8_0>::product;
+    case GGML_TYPE_Q4_1: return &Quantized<Q4_1>::product;
+    case GGML_TYPE_Q5_1: return &Quantized<Q5_1>::product;
+    case GGML_TYPE_IQ4_NL: return &Quantized<IQ4_NL>::product;
+    case GGML_TYPE_IQ4_XS: return &Quantized<IQ4_XS>::product;
+    case GGML_TYPE_MXFP4: return &Quantized<MXFP4>::product;
+    case GGML_TYPE_Q3_K: return &Quantized<Q3_K>::product;
     case GGML_TYPE_Q4_K: return &Quantized<Q4_K>::product;
     case GGML_TYPE_Q5_K: return &Quantized<Q5_K>::product;
     case GGML_TYPE_Q6_K: return &Quantized<Q6_K>::product;

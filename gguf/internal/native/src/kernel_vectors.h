@@ -45,7 +45,11 @@ INLINE Floats fma(Floats a, Floats b, Floats c) { return _mm512_fmadd_ps(a, b, c
 INLINE Floats load_halves(const void *p) { return _mm512_cvtph_ps(load<__m256i>(p)); }
 INLINE Ints load_shorts(const void *p) { return Ints(_mm512_cvtepu16_epi32(load<__m256i>(p))); }
 INLINE Ints load_bytes(const void *p) { return Ints(_mm512_cvtepi8_epi32(load<__m128i>(p))); }
-// dot adds to each lane the products of its four unsigned codes with its four signed inputs.
+INLINE Ints look_up(__m128i table, Ints bytes) { return Ints(_mm512_shuffle_epi8(_mm512_broadcast_i32x4(table), __m512i(bytes))); }
+// dot adds to each lane the products of its four unsigned codes with its four signed inputs. After
+// most_dots of those, widen must turn the sum into an integer.
+constexpr int most_dots(int) { return 8; }
+INLINE Ints widen(Ints sum) { return sum; }
 template <int bits>
 INLINE Ints dot(Ints sum, Ints codes, Ints inputs) {
     return Ints(_mm512_dpbusd_epi32(__m512i(sum), __m512i(codes), __m512i(inputs)));
@@ -59,12 +63,18 @@ INLINE Floats fma(Floats a, Floats b, Floats c) { return _mm256_fmadd_ps(a, b, c
 INLINE Floats load_halves(const void *p) { return _mm256_cvtph_ps(load<__m128i>(p)); }
 INLINE Ints load_shorts(const void *p) { return Ints(_mm256_cvtepu16_epi32(load<__m128i>(p))); }
 INLINE Ints load_bytes(const void *p) { return Ints(_mm256_cvtepi8_epi32(_mm_cvtsi64_si128(load<int64_t>(p)))); }
-// Unsigned codes of 8 bits would saturate here, so those stay signed and lend their sign to the inputs.
+INLINE Ints look_up(__m128i table, Ints bytes) { return Ints(_mm256_shuffle_epi8(_mm256_broadcastsi128_si256(table), __m256i(bytes))); }
+// Here a sum is two halves of 16 bits.
+constexpr int most_dots(int bits) { return bits > 6 ? 1 : 128 >> bits; }
+INLINE Ints widen(Ints sum) { return Ints(_mm256_madd_epi16(__m256i(sum), _mm256_set1_epi16(1))); }
+// Unsigned codes of 8 bits would overflow those, so those stay signed and lend their sign to the inputs.
 template <int bits>
 INLINE Ints dot(Ints sum, Ints codes, Ints inputs) {
     __m256i c = __m256i(codes), x = __m256i(inputs);
     __m256i pairs = bits == 8 ? _mm256_maddubs_epi16(_mm256_abs_epi8(c), _mm256_sign_epi8(x, c)) : _mm256_maddubs_epi16(c, x);
-    return sum + Ints(_mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
+    sum = Ints(_mm256_add_epi16(__m256i(sum), pairs));
+    asm("" : "+x"(sum));  // or GCC computes all the products first, and runs out of registers
+    return sum;
 }
 constexpr int byte_offset = 0;
 #endif
