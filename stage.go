@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"time"
 
@@ -84,6 +85,8 @@ type Stage struct {
 	store     *scratch.File // may be nil
 	readiness readiness.Probe
 	clocks    wallclocks.Set // the gateways', for when all of those have gone
+	// mostMemory follows from the engine's capacity.
+	mostMemory int64
 	// modelErr is set before process.done is closed.
 	modelErr error
 }
@@ -130,6 +133,8 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	if limited, ok := prepared.Engine.(model.Limited); ok {
 		settings.Limits = limited.Limits()
 	}
+	s.mostMemory = memoryFor(settings.Limits.Capacity, spec)
+	settings.Memory = min(settings.Memory, s.mostMemory)
 	if err := s.openStore(config.Store); err != nil {
 		p.Finish()
 		return nil, err
@@ -205,6 +210,14 @@ func (s *Stage) load(ctx context.Context, config StageConfig, spec model.Spec) (
 	}
 	p.Info.Sample = prepared.Sample.String()
 	return prepared, p.GuardWeights(ctx, spec)
+}
+
+// memoryFor returns the memory in which no more than capacity positions fit. Logs take some of it too.
+func memoryFor(capacity int, spec model.Spec) int64 {
+	if capacity <= 0 {
+		return math.MaxInt64
+	}
+	return int64(capacity) * int64(max(spec.StateBytes, 1))
 }
 
 func (s *Stage) openStore(dir string) (err error) {
@@ -334,7 +347,7 @@ func (s *Stage) Memory() (bytes int64) {
 // keep their state. A limit that is not above zero is ignored.
 func (s *Stage) SetMemory(bytes int64) {
 	if bytes > 0 {
-		s.process.Node.Do(func(clock.Time) { s.holder.SetMemory(bytes) })
+		s.process.Node.Do(func(clock.Time) { s.holder.SetMemory(min(bytes, s.mostMemory)) })
 	}
 }
 

@@ -183,10 +183,16 @@ type Limited interface {
 	Limits() Limits
 }
 
-// Limits bound one call of Run. Zero is no limit.
+// Limits say what an engine can take. Zero is no limit.
 type Limits struct {
 	// Steps is the most generations in a batch, and Positions the most positions in all its steps.
 	Steps, Positions int
+	// Slice is the fewest positions of a prompt or a rebuild that are worth a call. baton otherwise
+	// sizes slices by the costs that it measures. Running streams wait for each slice.
+	Slice int
+	// Capacity is the most positions that all states together can hold, as in a fixed pool. The stage
+	// then uses no more memory than their state would take, whatever its own limit.
+	Capacity int
 }
 
 // State is what a stage keeps for one generation.

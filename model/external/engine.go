@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"fernhollow.example/baton/model"
@@ -30,10 +31,14 @@ func load(c *conn, stage int, described description) (*engine, error) {
 		kind:  askLoad,
 		write: func(dst []byte) []byte { return appendInt(dst, stage) },
 		read: func(body []byte) error {
-			if err := wantSize(body, 8); err != nil {
+			if len(body) == 8 { // the last two may be left out
+				body = slices.Concat(body, make([]byte, 8))
+			}
+			if err := wantSize(body, 16); err != nil {
 				return err
 			}
-			e.limits = model.Limits{Steps: int(littleEndian.Uint32(body)), Positions: int(littleEndian.Uint32(body[4:]))}
+			number := func(i int) int { return int(littleEndian.Uint32(body[4*i:])) }
+			e.limits = model.Limits{Steps: number(0), Positions: number(1), Slice: number(2), Capacity: number(3)}
 			return nil
 		},
 	})

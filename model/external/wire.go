@@ -24,7 +24,7 @@ const (
 	askVocabulary = 'V' // nothing; for each token, a u32 length and its bytes
 	askEncode     = 'T' // UTF-8 text; u32 tokens
 	askEncodeChat = 'M' // JSON list of chatMessage; u32 tokens
-	askLoad       = 'L' // u32 stage; u32 most steps, u32 most positions
+	askLoad       = 'L' // u32 stage; u32 most steps, u32 most positions, and perhaps u32 least slice, u32 capacity
 	askNewState   = 'N' // u64 state, u32 stage, f64 temperature, f64 top-p, u32 top-k, u64 seed, JSON fields if any; nothing
 	askRun        = 'R' // u32 stage, u32 steps, (u64 state, u32 position, count, prompt length) each, inputs; outputs, notes
 	askExport     = 'E' // u64 state, u32 from, u32 count; state bytes

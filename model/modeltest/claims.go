@@ -2,6 +2,7 @@ package modeltest
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,13 +20,14 @@ const (
 // checkLimits makes the longest call and the widest call that an engine says it can take.
 func (c checker) checkLimits(stage int) error {
 	s, err := c.load(stage, nil)
-	if err != nil || s.stated == (model.Limits{}) {
+	if err != nil || s.stated.Steps == 0 && s.stated.Positions == 0 {
 		return err
 	}
 	total := min(s.most.Positions, mostPositions)
 	if s.stated.Positions == 0 {
 		total = min(s.most.Steps, mostSteps)
 	}
+	total = min(total, cmp.Or(s.stated.Capacity, total))
 	widest := min(s.most.Steps, mostSteps, total)
 	fewest := min(widest, (total+c.spec.MaxPositions-1)/c.spec.MaxPositions)
 	for _, steps := range []int{fewest, widest} {

@@ -29,7 +29,7 @@ func (c checker) load(stage int, generations []model.Sampling) (*loadedStage, er
 	if limited, ok := engine.(model.Limited); ok {
 		s.stated = limited.Limits()
 	}
-	if s.stated.Steps < 0 || s.stated.Positions < 0 {
+	if min(s.stated.Steps, s.stated.Positions, s.stated.Slice, s.stated.Capacity) < 0 {
 		return nil, fmt.Errorf("the limits are %+v, want 0 or more", s.stated)
 	}
 	s.most = model.Limits{Steps: cmp.Or(s.stated.Steps, math.MaxInt), Positions: cmp.Or(s.stated.Positions, math.MaxInt)}

@@ -62,10 +62,15 @@ class Spec:
 
 @dataclass(frozen=True)
 class Limits:
-    """The most that one call of Engine.run may hold. Zero is no limit."""
+    """What an engine can take. Zero is no limit."""
 
     steps: int = 0
     positions: int = 0
+    """The most that one call of Engine.run may hold."""
+    slice: int = 0
+    """The fewest positions of a prompt or a rebuild that are worth a call."""
+    capacity: int = 0
+    """The most positions that all states together can hold."""
 
 
 @dataclass(frozen=True)

@@ -223,7 +223,11 @@ class Session:
         engine = self.model.load(stage)
         self.engines[stage] = engine
         self.memory = self.memory or share_memory()
-        return PAIR.pack(engine.limits.steps, engine.limits.positions)
+        limits = engine.limits
+        reply = PAIR.pack(limits.steps, limits.positions)
+        if limits.slice or limits.capacity:  # an older baton takes only the first pair
+            reply += PAIR.pack(limits.slice, limits.capacity)
+        return reply
 
     def new_state(self, body: memoryview) -> None:
         state, stage, temperature, top_p, top_k, seed = NEW_STATE.unpack_from(body)

@@ -23,7 +23,7 @@ class Record(State):
 
 
 class Echo(Model, Engine[Record]):
-    limits = Limits(steps=64, positions=512)
+    limits = Limits(steps=64, positions=512, slice=8, capacity=100_000)
 
     def __init__(self, activation_bytes: int) -> None:
         self.activation_bytes = activation_bytes

@@ -39,7 +39,7 @@ class Baton:
         self.thread = threading.Thread(target=serve_and_close, args=(lambda _: self.model, theirs))
         self.thread.start()
         self.description = json.loads(self.done(b"D", b'{"protocol": 1, "stages": 3}'))
-        self.limits = struct.unpack("<II", self.done(b"L", struct.pack("<I", 1)))
+        self.limits = struct.unpack("<4I", self.done(b"L", struct.pack("<I", 1)))
         for state in 1, 2:
             self.done(b"N", struct.pack("<QIddIQ", state, 1, 0.5, 0.25, 7, 2**64 - state))
 
@@ -81,7 +81,7 @@ def test_describes_the_model(baton: Baton) -> None:
         "state_ignores_sampling": False,
         "inexact": False,
     }
-    assert baton.limits == (64, 512)
+    assert baton.limits == (64, 512, 8, 100_000)
     assert baton.done(b"V") == b"\0\0\0\0" + b"\1\0\0\0x" + b"\2\0\0\0xx"
 
 
