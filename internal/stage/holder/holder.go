@@ -155,7 +155,7 @@ type Holder struct {
 // New returns a holder, which does nothing until Start.
 func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 	spec := config.Spec
-	config.Limits = model.Limits{Steps: cmp.Or(config.Limits.Steps, math.MaxInt32), Positions: cmp.Or(config.Limits.Positions, math.MaxInt32)}
+	config.Limits.Steps, config.Limits.Positions = cmp.Or(config.Limits.Steps, math.MaxInt32), cmp.Or(config.Limits.Positions, math.MaxInt32)
 	h := &Holder{
 		config: config, inBytes: spec.InBytes(config.Stage), outBytes: spec.OutBytes(config.Stage),
 		copyBytes: wire.CopyBytes(spec, config.Stage), chunkPositions: wire.ChunkPositions(spec),
