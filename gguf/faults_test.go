@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -16,21 +18,25 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/operate/cluster"
+	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/proxy"
 )
 
 // chats are long, so that a fault early in one finds it running.
 var chats = []string{
 	`"temperature":0,"ignore_eos":true,"max_tokens":600`,
 	`"seed":1,"ignore_eos":true,"max_tokens":600,"top_p":0.9,"frequency_penalty":0.5,"repetition_penalty":1.1,"logprobs":true,"top_logprobs":2`,
-	`"seed":2,"response_format":{"type":"json_schema","json_schema":{"name":"ages","schema":{"type":"array","minItems":150,"maxItems":150,` +
+	`"seed":2,"n":2,"response_format":{"type":"json_schema","json_schema":{"name":"ages","schema":{"type":"array","minItems":150,"maxItems":150,` +
 		`"items":{"type":"integer","minimum":10,"maximum":99}}}}`,
 	`"seed":3,"tool_choice":{"type":"function","function":{"name":"save"}},"tools":[{"type":"function","function":{"name":"save","parameters":` +
 		`{"type":"object","required":["ages"],"additionalProperties":false,"properties":{"ages":{"type":"array","minItems":150,"maxItems":150,` +
 		`"items":{"type":"integer","minimum":10,"maximum":99}}}}}}]`,
 }
 
-type answer struct{ text, call, arguments, logprobs, finish string }
+type choice struct{ text, call, arguments, logprobs, finish string }
+
+type answer [2]choice
 
 // ask streams a chat, and calls each after every event.
 func ask(ctx context.Context, url, fields string, each func(events int)) (a answer, err error) {
@@ -54,6 +60,7 @@ func ask(ctx context.Context, url, fields string, each func(events int)) (a answ
 		}
 		var event struct {
 			Choices []struct {
+				Index int
 				Delta struct {
 					Content string
 					Calls   []struct {
@@ -67,10 +74,11 @@ func ask(ctx context.Context, url, fields string, each func(events int)) (a answ
 		if json.Unmarshal([]byte(data), &event) != nil || len(event.Choices) != 1 {
 			return a, fmt.Errorf("the stream has %s", data)
 		}
-		choice := event.Choices[0]
-		a.text, a.logprobs, a.finish = a.text+choice.Delta.Content, a.logprobs+string(choice.Logprobs), choice.Finish
-		for _, call := range choice.Delta.Calls {
-			a.call, a.arguments = a.call+call.Function.Name, a.arguments+call.Function.Arguments
+		next := event.Choices[0]
+		c := &a[next.Index]
+		c.text, c.logprobs, c.finish = c.text+next.Delta.Content, c.logprobs+string(next.Logprobs), next.Finish
+		for _, call := range next.Delta.Calls {
+			c.call, c.arguments = c.call+call.Function.Name, c.arguments+call.Function.Arguments
 		}
 		events++
 		each(events)
@@ -78,7 +86,7 @@ func ask(ctx context.Context, url, fields string, each func(events int)) (a answ
 	return a, errors.New("the stream was cut")
 }
 
-// startCluster runs the program that `make gguf` has built, with two replicas of two stages.
+// startCluster runs the program that `make gguf` has built, with two gateways and two replicas of two stages.
 func startCluster(t *testing.T, standby string) (running *cluster.Cluster, records string) {
 	dir := t.TempDir()
 	program, err := filepath.Abs("../bin/baton-gguf")
@@ -88,7 +96,7 @@ func startCluster(t *testing.T, standby string) (running *cluster.Cluster, recor
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	running, err = cluster.Start(ctx, cluster.Config{
-		Program: program, Dir: dir, Model: "tiny", Stages: 2, Directories: 1, Gateways: 1, Replicas: 2,
+		Program: program, Dir: dir, Model: "tiny", Stages: 2, Directories: 1, Gateways: 2, Replicas: 2,
 		StageFlags: flags, GatewayFlags: append([]string{"--standby", standby}, flags...),
 	})
 	must(t, err)
@@ -96,15 +104,28 @@ func startCluster(t *testing.T, standby string) (running *cluster.Cluster, recor
 	return running, records
 }
 
-func TestAnswersKeepTheirBytesWhenAStageIsLost(t *testing.T) {
+func startProxy(t *testing.T, gateways []string) (url string) {
+	server, err := proxy.NewServer(proxy.Config{URLs: gateways})
+	must(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { _ = server.Shutdown(t.Context()) })
+	return "http://" + listener.Addr().String()
+}
+
+const gateway = -1
+
+func TestAnswersKeepTheirBytesWhenAProcessIsLost(t *testing.T) {
 	for _, c := range []struct {
 		name, standby string
-		stage         int
+		stage         int // or gateway
 		signal        syscall.Signal
 	}{
 		{"last stage killed, and rebuilt", "never", 1, syscall.SIGKILL},
 		{"last stage killed, with copies", "always", 1, syscall.SIGKILL},
 		{"first stage frozen, with copies", "always", 0, syscall.SIGSTOP},
+		{"gateway killed", "budget", gateway, syscall.SIGKILL},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
@@ -117,9 +138,12 @@ func TestAnswersKeepTheirBytesWhenAStageIsLost(t *testing.T) {
 				must(t, err)
 				want = append(want, alone)
 			}
-			checkFormats(t, want[2], want[3])
+			checkFormats(t, want[2], want[3][0])
+			if c.stage == gateway {
+				url = startProxy(t, running.URLs())
+			}
 
-			// Each chat runs twice. Once all have begun, the stage that has most of them is hit.
+			// Each chat runs twice. Once all have begun, the process that has most of them is hit.
 			var begun, ended sync.WaitGroup
 			for i := range 2 * len(chats) {
 				begun.Add(1)
@@ -147,7 +171,7 @@ func TestAnswersKeepTheirBytesWhenAStageIsLost(t *testing.T) {
 			running.Close()
 			report, err := audit.Check([]string{records}, audit.Options{Faults: []audit.Fault{{PID: pid, At: at}}})
 			must(t, err)
-			if !report.OK() || report.Failovers == report.HealthyFailovers {
+			if !report.OK() || c.stage != gateway && report.Failovers == report.HealthyFailovers {
 				t.Errorf("the fault must move a running generation and break no promise:\n%v", report)
 			}
 		})
@@ -157,22 +181,31 @@ func TestAnswersKeepTheirBytesWhenAStageIsLost(t *testing.T) {
 func busiest(t *testing.T, running *cluster.Cluster, stage int) (name string) {
 	report, err := running.Status(t.Context())
 	most := 0
-	for _, row := range report.Endpoints {
-		if row.Stage == stage && row.Live > most {
+	rows := slices.DeleteFunc(report.Endpoints, func(row status.Process) bool { return row.Stage != stage })
+	if stage == gateway {
+		rows = report.Gateways
+	}
+	for _, row := range rows {
+		if row.Live > most {
 			name, most = row.Name, row.Live
 		}
 	}
 	if most == 0 {
-		t.Errorf("no replica of stage %d is at work: %v", stage, err)
+		t.Errorf("none of %+v is at work: %v", rows, err)
 	}
 	return name
 }
 
 // The weights are random, so only a grammar can make these replies valid.
-func checkFormats(t *testing.T, formatted, called answer) {
-	var ages []int
-	if err := json.Unmarshal([]byte(formatted.text), &ages); err != nil || len(ages) != 150 || formatted.finish != "stop" {
-		t.Errorf("the reply does not fit its schema: %v: %+v", err, formatted)
+func checkFormats(t *testing.T, formatted answer, called choice) {
+	for _, c := range formatted {
+		var ages []int
+		if err := json.Unmarshal([]byte(c.text), &ages); err != nil || len(ages) != 150 || c.finish != "stop" {
+			t.Errorf("a reply does not fit its schema: %v: %+v", err, c)
+		}
+	}
+	if formatted[0] == formatted[1] {
+		t.Error("the two choices are the same")
 	}
 	var arguments struct{ Ages []int }
 	if err := json.Unmarshal([]byte(called.arguments), &arguments); err != nil || len(arguments.Ages) != 150 || called.call != "save" {

@@ -11,6 +11,7 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/base/ticket"
+	"fernhollow.example/baton/internal/http/choices"
 	"fernhollow.example/baton/internal/http/connlimit"
 	"fernhollow.example/baton/internal/http/responses"
 	"fernhollow.example/baton/model"
@@ -64,6 +65,9 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 	slot := &claim{resource: s.connections.requests, account: account}
 	defer slot.release()
 	c, err := s.accept(w, r, slot, chat)
+	if request, ok := errors.AsType[severalError](err); ok {
+		return s.serveChoices(w, r, account, request.Request)
+	}
 	if err != nil {
 		return s.turnAway(r, account, err)
 	}
@@ -127,6 +131,8 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 		tokenizer := s.tokenizerFor(r.Context(), model.Asker{Client: asker.Client, Arrived: asker.Arrived, Accepted: issued, Aside: f.aside})
 		if r.URL.Path == responses.Path {
 			c.request, err = readResponseRequest(f, s.spec, tokenizer)
+		} else if request := choices.Of(f.members, r.Header); request != nil {
+			err = severalError{request}
 		} else {
 			c.request, err = readRequest(f, chat, s.spec, tokenizer)
 		}

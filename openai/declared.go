@@ -42,7 +42,6 @@ var modelFields = []modelField{
 	{name: "min_p", neutral: []string{"0"}, check: between(0, 1)},
 	{name: "typical_p", neutral: []string{"1"}, check: between(0, 1)},
 	{name: "verbosity", neutral: []string{`"medium"`}, check: checkString},
-	{name: "n", neutral: []string{"1"}},
 	{name: "best_of", neutral: []string{"1"}},
 	{name: "echo", neutral: []string{"false"}},
 	{name: "suffix", neutral: []string{`""`}},

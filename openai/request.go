@@ -66,6 +66,7 @@ func (r *request) read(f *fields, spec model.Spec, tokenizer model.Tokenizer) er
 	r.IgnoreEndOfText = f.boolean("ignore_eos")
 	r.Sampling = readSampling(f)
 	r.CacheSalt = readSalt(f)
+	readCount(f)
 	r.readTier(f)
 	r.stops = readStops(f)
 	r.readStreamOptions(f)

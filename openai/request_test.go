@@ -77,7 +77,7 @@ var badRequests = map[string]string{
 	ask(`"stream_options":true`):     "stream_options must be an object",
 	ask(`"temperature":3`):           "temperature must be from 0 to 2",
 	ask(`"stop":[1]`):                "stop must be a string or an array of strings",
-	ask(`"n":2`):                     "n is not supported; leave it out or send 1",
+	ask(`"n":17`):                    "n is 17, and the limit is 16",
 	ask(`"logprobs":21`):             "logprobs must be at most 20",
 	ask(`"length_penalty":1.1`):      "length_penalty is not supported",
 	ask(`"tools":[{}]`):              "tools belongs to /v1/chat/completions",

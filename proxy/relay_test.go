@@ -133,7 +133,8 @@ func TestBadRequestsGetTheGatewaysAnswer(t *testing.T) {
 	r := newRig(t)
 	for _, body := range []string{
 		"", "null", "[]", "{}", `{"model":"fake"`, `{"model":"other","prompt":"x"}`, ask("\"prompt\":\"\xff\""), ask(prompt, "\"\xff\":1"),
-		ask(prompt, `"stream":"yes"`), ask(prompt, `"Stream":true`), ask(prompt, `"resumable":1`), ask(prompt, `"n":2`),
+		ask(prompt, `"stream":"yes"`), ask(prompt, `"Stream":true`), ask(prompt, `"resumable":1`), ask(prompt, `"n":17`),
+		ask(prompt, `"n":2,"stream":true,"resumable":true`), ask(prompt, `"n":2.5`), ask(prompt, `"n":2,"top_p":7`),
 		ask(prompt, `"stream_options":7`), ask(prompt, `"stream_options":7,"stream":true`), ask(prompt, `"return_token_ids":[]`),
 		ask(prompt, `"seen_token_ids":[-1]`), ask(prompt, `"seen_token_ids":[1]`), ask(prompt, messages),
 	} {

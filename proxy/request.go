@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 
+	"fernhollow.example/baton/internal/http/choices"
 	"fernhollow.example/baton/internal/http/jsonobject"
 	"fernhollow.example/baton/internal/http/responses"
 	"fernhollow.example/baton/internal/http/resume"
@@ -17,6 +18,7 @@ type completion struct {
 	chat, stream, resumable, tokenIDs bool
 
 	response *responses.Reply // translates the stream, if the client asked for a response
+	choices  *choices.Request // if it asked for several, which are each a completion of their own
 
 	memory         *tab
 	openingBytes   int // reserved for writing a response's opening
@@ -41,6 +43,12 @@ func parseCompletion(r resume.Request, earlier *prompts) (*completion, bool) {
 	}
 	if err != nil || members["model"] == nil {
 		return nil, false
+	}
+	if c.response == nil {
+		if c.choices = choices.Of(members, r.Header); c.choices != nil {
+			c.stream = c.choices.Streams()
+			return c, true
+		}
 	}
 	take := func(name string, value any) bool {
 		raw, present := members[name]

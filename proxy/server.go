@@ -257,6 +257,9 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, body []byte, memo
 		return errOldHTTP
 	}
 	request.Body = nil // the completion has its own
+	if c.choices != nil {
+		return s.serveChoices(w, r, c.choices, memory)
+	}
 	if c.likelyLogprobs > smallBody {
 		if err := s.keys.check(r.Context(), s.onwardHeader(r)); err != nil {
 			return err
