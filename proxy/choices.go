@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -35,10 +36,8 @@ func (s *Server) relayChoice(r *http.Request) (*http.Response, error) {
 		defer cancel(nil)
 		defer stop()
 		defer func() {
-			if cause := recover(); cause == http.ErrAbortHandler { //nolint:errorlint // it is a panic's value
-				pipe.CloseWithError(io.ErrUnexpectedEOF)
-			} else if cause != nil {
-				panic(cause)
+			if cause := recover(); cause != nil { // as net/http does
+				pipe.CloseWithError(fmt.Errorf("a choice was cut: %v", cause))
 			}
 			w.Flush()
 			pipe.Close()

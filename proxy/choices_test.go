@@ -52,6 +52,7 @@ func join(t *testing.T, a answer, count int) joined {
 // The fake model ignores seeds, so the GGUF engine's tests check that choices differ.
 func TestEachChoiceIsAWholeAnswerEvenIfItIsCut(t *testing.T) {
 	r := newRig(t)
+	_, sharing := start(t, r.gateway)
 	for _, input := range []string{prompt, messages} {
 		for _, form := range []string{`"stream":false`, `"stream":true,"stream_options":{"include_usage":true}`} {
 			var want joined
@@ -64,7 +65,7 @@ func TestEachChoiceIsAWholeAnswerEvenIfItIsCut(t *testing.T) {
 			r.through(body)
 			sent, _ := r.lastPost()
 			for where, got := range map[string]answer{
-				"a gateway": post(t, r.gateway, body), "the proxy": r.through(body),
+				"a gateway": post(t, r.gateway, body), "the proxy": r.through(body), "a proxy on a shared connection": post(t, sharing, body),
 				"the proxy, with cuts": r.through(body, fault{after: len(sent) / 2}, fault{after: len(sent) / 3}, fault{after: 1}),
 			} {
 				if got := join(t, got, 3); fmt.Sprint(got) != fmt.Sprint(want) {

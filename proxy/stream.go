@@ -51,7 +51,8 @@ func sendStream(w http.ResponseWriter, r *http.Request, c *completion, events *r
 	e := &eventWriter{completion: c, events: events, w: w, conn: connlimit.Of(r), control: http.NewResponseController(w)}
 	e.send(nil)
 	events.BeforeWait = e.flush
-	if c.response == nil { // a response's events take so long to make that other streams must not wait for them
+	// A response's events take so long to make that other streams must not wait for them. A choice has no connection.
+	if c.response == nil && e.conn != nil {
 		events.Shortcut = (*shortcut)(e)
 	}
 	if c.resumable {
