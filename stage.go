@@ -135,6 +135,9 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	}
 	s.mostMemory = memoryFor(settings.Limits.Capacity, spec)
 	settings.Memory = min(settings.Memory, s.mostMemory)
+	if overlapping, ok := prepared.Engine.(model.Overlapping); ok {
+		settings.Overlaps = overlapping.Overlaps()
+	}
 	if err := s.openStore(config.Store); err != nil {
 		p.Finish()
 		return nil, err
