@@ -24,6 +24,7 @@ func join(t *testing.T, a answer, count int) joined {
 		objects = strings.Split(strings.TrimPrefix(events, "data: "), "\n\ndata: ")
 	}
 	j, id := joined{texts: make([]string, count), finishes: make([]string, count)}, ""
+	begun := 0
 	for _, text := range objects {
 		var object struct {
 			ID      string
@@ -42,6 +43,10 @@ func join(t *testing.T, a answer, count int) joined {
 			must(t, json.Unmarshal(object.Usage, &j.usage))
 		}
 		for _, choice := range object.Choices {
+			if choice.Index > begun {
+				t.Fatalf("a choice appears before an earlier one: %s", a)
+			}
+			begun = max(begun, choice.Index+1)
 			j.texts[choice.Index] += choice.Text + choice.Delta.Content + choice.Message.Content
 			j.finishes[choice.Index] += choice.Finish
 		}

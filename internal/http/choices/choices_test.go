@@ -12,12 +12,12 @@ import (
 	"fernhollow.example/baton/internal/http/choices"
 )
 
-// ask has three choices, of which the second gets the given reply. The others end only when they are cancelled.
-func ask(t *testing.T, stream string, second *http.Response, hold func(int) error) (status int, body string, cut bool) {
+// ask has three choices, of which the first gets the given reply. The others end only when they are cancelled.
+func ask(t *testing.T, stream string, first *http.Response, hold func(int) error) (status int, body string, cut bool) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		send := func(choice *http.Request) (*http.Response, error) {
-			if body, _ := io.ReadAll(choice.Body); strings.Contains(string(body), `"seed":1`) {
-				return second, nil
+			if body, _ := io.ReadAll(choice.Body); strings.Contains(string(body), `"seed":0`) {
+				return first, nil
 			}
 			silence, end := io.Pipe()
 			go func() {
@@ -64,8 +64,8 @@ func TestOneChoicesFailureIsTheAnswerAndEndsTheOthers(t *testing.T) {
 			}
 			return nil
 		}
-		second := &http.Response{StatusCode: c.status, Header: http.Header{}, Body: io.NopCloser(strings.NewReader(c.body))}
-		if status, body, cut := ask(t, c.stream, second, hold); status != c.wantStatus || body != c.want || cut != c.wantsCutBody {
+		first := &http.Response{StatusCode: c.status, Header: http.Header{}, Body: io.NopCloser(strings.NewReader(c.body))}
+		if status, body, cut := ask(t, c.stream, first, hold); status != c.wantStatus || body != c.want || cut != c.wantsCutBody {
 			t.Errorf("%+.60v gave %d, %q, cut %t", c, status, body, cut)
 		}
 	}

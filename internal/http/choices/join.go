@@ -83,14 +83,18 @@ func joinStreams(out *writer, replies []reply, cancel func(error)) {
 	_ = s.flush() // a failure shows in the next write
 	var running sync.WaitGroup
 	for i, reply := range replies {
+		begun := make(chan struct{})
+		begin := sync.OnceFunc(func() { close(begun) })
 		running.Go(func() {
-			if err := s.follow(i, reply); err != nil {
+			defer begin()
+			if err := s.follow(i, reply, begin); err != nil {
 				s.mu.Lock()
 				defer s.mu.Unlock()
 				s.ended = true
 				cancel(err)
 			}
 		})
+		<-begun // the SDKs fail unless choices first appear in order
 	}
 	running.Wait()
 	if s.ended {
@@ -106,7 +110,7 @@ func (s *stream) flush() error { return http.NewResponseController(s.out.Respons
 
 var errFailed = errors.New("a choice has failed")
 
-func (s *stream) follow(i int, from reply) error {
+func (s *stream) follow(i int, from reply, passed func()) error {
 	lines := bufio.NewScanner(from.Body)
 	lines.Buffer(nil, maxEventBytes)
 	for lines.Scan() {
@@ -119,6 +123,7 @@ func (s *stream) follow(i int, from reply) error {
 			if err := s.pass(i, line); err != nil {
 				return err
 			}
+			passed()
 		}
 	}
 	return errFailed

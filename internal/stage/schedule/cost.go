@@ -146,10 +146,13 @@ func (s *scheduler) resize() {
 		call = s.holder.Config().WarmUpCall
 	}
 	z.bytes = minCallBytes + min(int(call/holder.ByteTime), int(s.holder.Memory()/callShare))
+	least := min(s.limits.Slice, s.limits.Positions)
+	z.bytes = max(z.bytes, least*s.stepBytes)
 	z.positions = max(z.bytes/s.stepBytes, 1)
 	bulkLimit := min(s.limits.Positions, z.positions)
 	z.slice = min(run.positionsIn(max(sliceTime, run.call()/4, min(run.call(), maxSliceTime))), bulkLimit)
 	z.bulkSlice = min(run.positionsIn(max(sliceTime, run.call(), min(bulkShare*run.call(), maxBulkTime))), bulkLimit)
+	z.slice, z.bulkSlice = max(z.slice, least), max(z.bulkSlice, least)
 	z.mixed = call >= sliceTime
 	// A step delay stands for a device's fixed latency, so a model that has one gains nothing from
 	// a long call, and every token in it would wait for the last.
