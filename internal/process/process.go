@@ -68,6 +68,7 @@ func (p *Process) Prepare(config Config, m model.Model, info roster.Info) (spec 
 	p.Config.Logger, p.flushLog = spool.Logger(p.Config.Logger)
 	info.ModelName, info.Release = spec.Name, release.Version()
 	info.Model, info.Stages, info.Protocol = roster.Fingerprint(spec), spec.Stages, wire.Protocol
+	info.Settings = roster.ShownSettings(spec.Settings)
 	info.Host, info.Zone, info.PID = p.Config.Host, p.Config.Zone, os.Getpid()
 	p.Info, p.done = info, make(chan struct{})
 	p.visiting, p.SetVisiting = context.WithCancel(context.Background())

@@ -32,6 +32,8 @@ type Info struct {
 	// Model is the [Fingerprint] of the model that the process serves.
 	Model     string `json:"model"`
 	ModelName string `json:"model_name,omitempty"`
+	// Settings is the start of the model's, for people to read. See [ShownSettings].
+	Settings string `json:"settings,omitempty"`
 	// Program is a digest of the stage's executable. It stands in for a model's Settings where it has none.
 	Program string `json:"program,omitempty"`
 	// Sample is a digest of what the stage's engine computes from a fixed input. See [Info.FirstAnswer].

@@ -166,7 +166,7 @@ func TestStatusShowsStagesThatNoGatewayCanUse(t *testing.T) {
 
 	background(t, append([]string{"stage", "--name", stageName(7, 0), "--work=21"}, remote.flags...)...)
 	remote.awaitState(stageName(7, 0), status.Ignored)
-	if text := succeeds(t, append([]string{"status"}, remote.flags...)...); !strings.Contains(text, "no gateway has the same model settings") {
+	if text := succeeds(t, append([]string{"status"}, remote.flags...)...); !strings.Contains(text, "no gateway has the same model settings: work=21, where gateway/0 has work=20") {
 		t.Errorf("status does not say why:\n%s", text)
 	}
 }

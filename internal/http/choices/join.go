@@ -116,7 +116,7 @@ func (s *stream) follow(i int, from reply, passed func()) error {
 	for lines.Scan() {
 		switch line := lines.Bytes(); {
 		case string(line) == "data: [DONE]":
-			for lines.Scan() { //nolint:revive // hanging up before the body's end would count as leaving early
+			for lines.Scan() { // hanging up before the body's end would count as leaving early
 			}
 			return nil
 		case len(line) > 0:

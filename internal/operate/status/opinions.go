@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"fernhollow.example/baton/internal/roster"
 )
@@ -58,7 +59,7 @@ func judgeStage(stage Process, gateways []judge) (State, string) {
 	}
 	switch state := State(worst.State); {
 	case len(gateways) > 0 && sameModel == 0:
-		return Ignored, "no gateway has the same model settings"
+		return Ignored, "no gateway has the same model settings" + differences(stage, gateways)
 	case len(gateways) > 0 && users == 0:
 		return Ignored, fmt.Sprintf("no gateway speaks protocol %d", stage.Protocol)
 	case len(critics) == 0:
@@ -72,4 +73,24 @@ func judgeStage(stage Process, gateways []judge) (State, string) {
 // rank orders states from the best to the worst.
 func rank(state State) int {
 	return slices.Index([]State{Serving, slow, Cordoned, Draining, Joining, Starting, Ignored, Lapsed, Unreachable, Broken, Gone}, state)
+}
+
+// differences names the words in which a stage's settings differ from those of the first gateway of its model.
+func differences(stage Process, gateways []judge) string {
+	i := slices.IndexFunc(gateways, func(g judge) bool { return g.info.ModelName == stage.ModelName && g.info.Settings != "" })
+	if i < 0 || stage.Settings == "" {
+		return ""
+	}
+	words := func(settings string, stages int) []string {
+		return append(strings.Fields(settings), fmt.Sprint("stages=", stages))
+	}
+	without := func(all, others []string) string {
+		return strings.Join(slices.DeleteFunc(slices.Clone(all), func(word string) bool { return slices.Contains(others, word) }), " ")
+	}
+	own, other := words(stage.Settings, stage.Stages), words(gateways[i].info.Settings, gateways[i].info.Stages)
+	has, lacks := without(own, other), without(other, own)
+	if has == "" && lacks == "" {
+		return ""
+	}
+	return fmt.Sprintf(": %s, where %s has %s", cmp.Or(has, "nothing"), gateways[i].name, cmp.Or(lacks, "nothing"))
 }

@@ -67,6 +67,8 @@ type Process struct {
 	// Model is its model's version: a fingerprint of the settings. Only equal ones share a route.
 	Model    string `json:"model,omitempty"`
 	Protocol int    `json:"protocol,omitempty"`
+	// Settings is the start of its model's, if it has published them.
+	Settings string `json:"settings,omitempty"`
 	// Release is its version of baton.
 	Release string `json:"release,omitempty"`
 	// Stages is the depth of its model's pipeline.
@@ -183,6 +185,7 @@ func (r *Report) addHolders(entries []directory.Entry, notes map[uint64][]byte) 
 			Name: entry.Name, PID: info.PID, State: Serving, Host: info.Host, Address: entry.Address, URL: info.URL,
 			Replica: info.Replica, Stage: info.Stage, Epoch: entry.Epoch.Number, Live: entry.Load, Model: info.Model,
 			ModelName: info.ModelName, Zone: info.Zone, Protocol: info.Protocol, Stages: info.Stages, Release: info.Release,
+			Settings: info.Settings,
 		}
 		name := roster.PublicName(entry.Name)
 		if instance, held := holders[name]; name != entry.Name && held && instance == entry.Instance {
