@@ -36,8 +36,9 @@ type race struct {
 	streams int
 	prompt  int // tokens
 	reply   int
-	quotes  bool // the reply copies the prompt, which speculation gains most by
-	goal    float64
+	quotes  bool    // the reply copies the prompt, which speculation gains most by
+	shares  bool    // baton runs as `up` does with no flag, and the peer on all the cores
+	goal    float64 // or 0 for none
 }
 
 var races = []race{
@@ -46,6 +47,8 @@ var races = []race{
 	{name: "server, a prompt of 2,000", stages: 1, streams: 1, prompt: 2000, reply: 1, goal: 0.8},
 	{name: "RPC, 4 stages, 32 streams", stages: 4, streams: 32, prompt: 32, reply: 64, goal: 2},
 	{name: "RPC, 2 stages, 1 stream that quotes", stages: 2, streams: 1, prompt: 150, reply: 96, quotes: true, goal: 2},
+	{name: "defaults, 1 stream", stages: 1, streams: 1, prompt: 32, reply: 128, shares: true},
+	{name: "defaults, 32 streams", stages: 1, streams: 32, prompt: 32, reply: 64, shares: true},
 }
 
 // longestPause is the goal for a stream's longest wait when a stage is lost.
@@ -129,7 +132,12 @@ func (b *bench) cases() (all []benchCase) {
 
 func (b *bench) race(ctx context.Context, r race) (result, error) {
 	starts := []func() (*system, error){
-		func() (*system, error) { return b.startBaton(ctx, r.stages, 1) },
+		func() (*system, error) {
+			if r.shares {
+				return b.startBaton(ctx)
+			}
+			return b.startBaton(ctx, b.shape(r.stages, 1)...)
+		},
 		func() (*system, error) { return b.startLlama(ctx, r) },
 	}
 	if r.quotes {
@@ -167,7 +175,10 @@ func (b *bench) race(ctx context.Context, r race) (result, error) {
 		}
 	}
 	ratio := median(speeds[0]) / median(speeds[1])
-	text := fmt.Sprintf("%s / %s = %.2f, goal %v", spread(speeds[0]), spread(speeds[1]), ratio, r.goal)
+	text := fmt.Sprintf("%s / %s = %.2f", spread(speeds[0]), spread(speeds[1]), ratio)
+	if r.goal > 0 {
+		text += fmt.Sprint(", goal ", r.goal)
+	}
 	if r.quotes {
 		text += fmt.Sprintf("; the peer with speculation %s", spread(speeds[2]))
 	}
@@ -198,7 +209,7 @@ func (b *bench) fault(ctx context.Context, signal syscall.Signal) (result, error
 
 // loseStage first fills in want, if that is empty.
 func (b *bench) loseStage(ctx context.Context, requests []request, want *[]answer, stage int, signal syscall.Signal) ([]answer, error) {
-	s, err := b.startBaton(ctx, 2, 2)
+	s, err := b.startBaton(ctx, b.shape(2, 2)...)
 	if err != nil {
 		return nil, err
 	}

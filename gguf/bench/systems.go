@@ -116,15 +116,20 @@ func (s *system) stop() {
 // threads gives each process its own cores, as if it had a machine. A lone stream then leaves most of them idle.
 func (b *bench) threads(processes int) string { return strconv.Itoa(b.Cores / processes) }
 
-func (b *bench) startBaton(ctx context.Context, stages, replicas int) (*system, error) {
+func (b *bench) shape(stages, replicas int) []string {
+	return []string{"--stages", strconv.Itoa(stages), "--replicas", strconv.Itoa(replicas), "--threads", b.threads(stages * replicas)}
+}
+
+func (b *bench) startBaton(ctx context.Context, flags ...string) (*system, error) {
 	s, err := b.newSystem("baton")
 	if err != nil {
 		return nil, err
 	}
 	port := freePort()
 	s.baton = b.Baton
-	err = s.start(ctx, port, "/ready", b.Baton, "up", "--dir", s.dir, "--port", port, "--model", b.model, "--alias", modelName, "--no-restart",
-		"--directories=1", "--stages", strconv.Itoa(stages), "--replicas", strconv.Itoa(replicas), "--threads", b.threads(stages*replicas))
+	err = s.start(ctx, port, "/ready", append([]string{
+		b.Baton, "up", "--dir", s.dir, "--port", port, "--model", b.model, "--alias", modelName, "--no-restart", "--directories=1",
+	}, flags...)...)
 	return s, err
 }
 
