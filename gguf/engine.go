@@ -2,7 +2,6 @@ package gguf
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"runtime"
 
@@ -21,19 +20,15 @@ func (m *sliced) Load(stage int) (model.Engine, error) {
 	if stage < 0 || stage >= m.spec.Stages {
 		return nil, fmt.Errorf("stage is %d, want 0 to %d", stage, m.spec.Stages-1)
 	}
-	threads := m.threads
-	if threads == 0 {
-		threads = max(cores/m.spec.Stages, 1) // until it has counted its neighbours
-	}
-	loaded, err := m.native.Load(m.cuts[stage], m.cuts[stage+1], native.Best, threads)
+	loaded, err := m.native.Load(m.cuts[stage], m.cuts[stage+1], native.Best, cmp.Or(m.threads, max(cores/m.spec.Stages, 1)))
 	if err != nil {
 		return nil, fmt.Errorf("the layers %d to %d of this %s model: %w", m.cuts[stage], m.cuts[stage+1]-1, m.native.Architecture, err)
 	}
+	e := &engine{stage: loaded, shape: &m.native.Shape, stateBytes: m.spec.StateBytes, samples: stage == m.spec.Stages-1}
 	if m.threads == 0 {
-		loaded.SetThreads(cores)
-		tuning.ShareCores(context.Background(), func(stages int) { loaded.SetThreads(max(cores/stages, 1)) })
+		e.neighbours, err = tuning.NewNeighbours()
 	}
-	return &engine{stage: loaded, shape: &m.native.Shape, stateBytes: m.spec.StateBytes, samples: stage == m.spec.Stages-1}, nil
+	return e, err
 }
 
 type engine struct {
@@ -42,6 +37,8 @@ type engine struct {
 	stateBytes int
 	samples    bool
 	steps      []native.Step
+	// neighbours share the cores, unless the threads were given. A lone stream keeps one stage busy at a time, which then has all.
+	neighbours *tuning.Neighbours
 }
 
 // Limits implements [model.Limited].
@@ -76,6 +73,10 @@ func (e *engine) Run(batch []model.Step) error {
 			State: s.native, Position: step.Position, Count: step.Count, PromptLength: step.PromptLength, In: step.In, Out: step.Out,
 			Logprobs: make([]model.Logprob, s.logprobs*step.Count),
 		})
+	}
+	if e.neighbours != nil {
+		e.stage.SetThreads(max(cores/e.neighbours.Begin(), 1))
+		defer e.neighbours.End()
 	}
 	if err := e.stage.Run(e.steps); err != nil {
 		return err

@@ -32,7 +32,7 @@ type Flags struct {
 	Alias        string `placeholder:"NAME" help:"What clients ask for. It is the Hub's name, or the file's without .gguf, unless given."`
 	ChatTemplate string `placeholder:"FILE" type:"existingfile" help:"A Jinja chat template to use in place of the model's own."`
 	Stages       int    `default:"2" help:"Depth of the pipeline. More stages need less memory each, and add a hop to each token."`
-	Threads      int    `placeholder:"N" help:"Threads for each stage. Unless given, the stages on a machine share its cores equally. It changes no answer."`
+	Threads      int    `placeholder:"N" help:"Threads for each stage. Unless given, the stages on a machine that are at work share its cores. It changes no answer."`
 
 	// StageOnly leaves out the tokenizer's process, which a stage never needs.
 	StageOnly bool `kong:"-"`

@@ -2,8 +2,6 @@ package tuning
 
 import (
 	"context"
-	"fmt"
-	"hash/crc32"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -33,7 +31,7 @@ func ShareCgroup(ctx context.Context, apply func(share int64)) {
 		return
 	}
 	memberships, _ := os.ReadFile("/proc/self/cgroup") // without it, no file is found
-	shareByLocks(ctx, limitFile("/sys/fs/cgroup", string(memberships), cgroup), 0, math.MaxInt64, func(stages int) {
+	shareByLocks(ctx, limitFile("/sys/fs/cgroup", string(memberships), cgroup), func(stages int) {
 		apply(share(cgroup, stages))
 		changeMemoryLimit(share(cgroup, stages))
 	})
@@ -65,29 +63,20 @@ func limitFile(root, memberships string, limit uint64) (found string) {
 	return found
 }
 
-// ShareCores reports how many stages of this program may use just the same cores, whenever that
-// changes from one, until ctx ends. Stages in other containers are not seen.
-func ShareCores(ctx context.Context, changed func(stages int)) {
-	var cores unix.CPUSet
-	_ = unix.SchedGetaffinity(0, &cores) // without it, all count as one group
-	from := int64(crc32.ChecksumIEEE(fmt.Append(nil, cores))) << 30
-	shareByLocks(ctx, "/proc/self/exe", from, from+1<<30, changed)
-}
-
-// shareByLocks joins those that lock a range of a file, and reports each change of their number from one.
-func shareByLocks(ctx context.Context, name string, from, end int64, changed func(members int)) {
+// shareByLocks joins those that lock a file, and reports each change of their number from one.
+func shareByLocks(ctx context.Context, name string, changed func(members int)) {
 	file, err := os.Open(name)
 	if err != nil {
 		return
 	}
-	own := unix.Flock_t{Type: unix.F_RDLCK, Start: from + rand.Int64N(end-from), Len: 1}
+	own := unix.Flock_t{Type: unix.F_RDLCK, Start: rand.Int64N(math.MaxInt64), Len: 1}
 	if unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &own) != nil {
 		file.Close()
 		return
 	}
 	members := 1
 	recount := func() {
-		if count := 1 + countLocks(file, from, end); count != members {
+		if count := 1 + countLocks(file, 0, math.MaxInt64); count != members {
 			members = count
 			changed(members)
 		}

@@ -33,13 +33,12 @@ func TestStagesCountEachOtherInTheCgroupThatLimitsThem(t *testing.T) {
 			}
 		}
 	}
-	shareByLocks(t.Context(), file, 0, 1<<40, func(members int) { counts <- members })
+	shareByLocks(t.Context(), file, func(members int) { counts <- members })
 	others, leave := context.WithCancel(t.Context())
 	defer leave()
 	for range 4 {
-		shareByLocks(others, file, 0, 1<<40, func(int) {})
+		shareByLocks(others, file, func(int) {})
 	}
-	shareByLocks(others, file, 1<<40, 1<<41, func(int) {}) // another group
 	await(5)
 	leave()
 	await(1)
