@@ -19,10 +19,10 @@ func tools(description string) string {
 	return `"tools":[` + fmt.Sprintf(weatherTool, description) + `]`
 }
 
-// templates are ours, and some of those that llama.cpp's source has for its own tests.
-func withEachTemplate(t *testing.T, test func(t *testing.T, name string, m whole)) {
+// withEachTemplate tries our own template, and some of those that llama.cpp's source has for its own tests.
+func withEachTemplate(t *testing.T, test func(t *testing.T, name string, m whole), more ...string) {
 	path := chatModel(t)
-	for _, name := range []string{"own", "Qwen-Qwen2.5-7B-Instruct", "Qwen-Qwen3-0.6B"} {
+	for _, name := range append(more, "own", "Qwen-Qwen2.5-7B-Instruct", "Qwen-Qwen3-0.6B") {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			flags := Flags{Model: path, Stages: 1}
@@ -154,5 +154,5 @@ func TestFormatsAndRequiredCallsAreForced(t *testing.T) {
 				}
 			}
 		}
-	})
+	}, "meta-llama-Llama-3.1-8B-Instruct")
 }

@@ -58,12 +58,6 @@ common_params_sampling sampling_of(const common_chat_session &session) {
     return sampling;
 }
 
-bool waits_for_a_mark(const common_params_sampling &sampling) {
-    return sampling.grammar_lazy && std::all_of(sampling.grammar_triggers.begin(), sampling.grammar_triggers.end(), [](auto &trigger) {
-        return trigger.type == COMMON_GRAMMAR_TRIGGER_TYPE_TOKEN || trigger.type == COMMON_GRAMMAR_TRIGGER_TYPE_WORD;
-    });
-}
-
 llama_token byte_token(const llama_vocab *vocab, char byte) {
     for (llama_token token = 0; token < llama_vocab_n_tokens(vocab); token++)
         if (llama_vocab_get_attr(vocab, token) & LLAMA_TOKEN_ATTR_BYTE && common_token_to_piece(vocab, token)[0] == byte) return token;
@@ -131,7 +125,7 @@ void Sampler::add_grammar(const common_json &options) {
     if (call_required) relaxed["ToolChoice"] = "auto";
     auto session = reply_session(model, relaxed);
     auto sampling = sampling_of(session);
-    const bool forced = call_required && waits_for_a_mark(sampling);
+    const bool forced = call_required && sampling.grammar_lazy;
     if (call_required && !forced) session = reply_session(model, options), sampling = sampling_of(session);
     if (session.grammar().empty()) return require(!options.contains("Schema") && !call_required, "the model's chat template gives no grammar for it");
 
