@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/base/pace"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -49,7 +50,8 @@ type Session struct {
 	out       outbox
 	burst     burst
 	flight    flight
-	sent      uint64 // the last frame put on conn
+	earned    pace.Window // beyond BulkWindow
+	sent      uint64      // the last frame put on conn
 	spokeAt   clock.Time
 	ackedAt   clock.Time
 	waitingAt clock.Time // since when the outbox has had no acknowledgement
@@ -228,6 +230,9 @@ func (s *Session) Queueing() time.Duration { return s.queueing.time() }
 
 // Quickest is the shortest recent round trip.
 func (s *Session) Quickest() time.Duration { return s.queueing.least() }
+
+// QuickestEver is the shortest of all. A window must be sized by that, or its own queue would pass for a longer path, and widen it.
+func (s *Session) QuickestEver() time.Duration { return s.queueing.quickestEver }
 
 // Translate turns a deadline on our clock into one on the peer's clock that comes no later.
 //
