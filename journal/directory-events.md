@@ -19,6 +19,17 @@
 
 `go test ./internal/gateway/steer -run NONE -bench Level -benchtime 1000x`, in µs. Each is the least of five runs on four cores of a busy host.
 
-LEVEL
+| Event | 160 stages | 2,000 | 10,000 |
+| --- | --: | --: | --: |
+| A stage of its own cell restarts | 313 | 332 | 293 |
+| A stage of another cell restarts | | 4 | 6 |
+| A gateway restarts | 359 | 444 | 436 |
+| A look at all holders | 14 | 31 | 22 |
+| A request | 19 | 24 | 32 |
+| A resume, with its stages' answers | 69 | 86 | 66 |
+
+The gateway lists 176 stages in the middle fleet, and 160 in the others. A look also checks what to borrow once there are several cells.
+
+**A request misses the goal of 1.5 times** at 10,000 stages. I blamed a search of a list for each cell's gateway, but with a map in its place a busier host gave 47, 51 and 90. Asking only some cells would meet the goal, and lose the cached prefixes of the others. That needs a way to name a conversation's cell, and was not tried.
 
 **What still grows.** A new request asks one gateway in each other cell for its prefix, up to 1,000 requests a second. The benchmark has the questions, but not their writes or answers. A gateway's arrival remakes the list of contacts. Every 2 s a gateway copies and sorts all records to save its view, and the live page copies them after a batch of losses. The live page also has a watch of its own.
