@@ -92,10 +92,11 @@ type Holder struct {
 
 	domain             *domain
 	permit, answerTime time.Duration
+	heartbeat          heartbeat
 	quickest           time.Duration // see Queueing
 	silence
-	// unanswered is how long a poll has been out while the gateway was awake. A report does not end
-	// that if the holder has not got the poll.
+	// unanswered is how long a heartbeat or an answer has been due while the gateway was awake. A report does
+	// not end that if the holder has not got the poll.
 	unanswered                        time.Duration
 	deadLinks                         []*deadLink // that it reports
 	isolatedUntil                     clock.Time
@@ -162,6 +163,7 @@ type Detector struct {
 
 	watched           int // holders that run the gateway's work
 	judgedAt          clock.Time
+	heardByLook       clock.Time // the latest report before judgedAt
 	touch             touch
 	anyone, elsewhere contact    // with any machine, and with any but the gateway's own
 	candidatesAt      clock.Time // see pollCandidates
@@ -239,6 +241,7 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	h.Report = *report
 	d.judgeReturn(h, now)
 	h.permit, h.answerTime = d.choosePermit(h)
+	h.heartbeat = d.chooseBeat(h)
 	d.noteStrain(h, now)
 	d.noteLinks(h, now)
 	d.noteMeeting(h, now)
@@ -266,7 +269,7 @@ func (d *Detector) Judge(now clock.Time) (late bool) {
 		watched += min(h.Link.Running(), 1)
 	}
 	d.judgeTouch(now)
-	d.watched, d.judgedAt = watched, now
+	d.watched, d.judgedAt, d.heardByLook = watched, now, d.anyone.last
 	d.watchProbations(now)
 	d.countStrain(now)
 	for _, h := range d.holders {

@@ -43,5 +43,5 @@ func (d *Detector) delayed(h *Holder, now clock.Time) bool {
 
 func (d *Detector) heldUp(h *Holder) bool {
 	s := h.Link.Session()
-	return s != nil && s.HeldUp(ReportEvery(d.config.Permit))
+	return s != nil && s.HeldUp(slowestBeat(d.config.Permit))
 }

@@ -28,10 +28,11 @@ func (p *pauses) lately(now clock.Time) time.Duration {
 	return time.Duration(float64(p.sum) * math.Exp(-max(now-p.at, 0).Seconds()/pauseMemory.Seconds()))
 }
 
-// notePause takes the end of a holder's silence. Any busy machine, or gateway, is late by a quarter of a permit now and then.
+// notePause takes the end of a holder's silence. That counts only for as long as the gateway heard other machines, and
+// beyond a quarter of a permit, since any busy machine is that late now and then.
 func (d *Detector) notePause(h *Holder, now clock.Time) {
-	m, length := h.domain, h.unanswered-d.config.Permit/4
-	if h.suspect && m.heardAt < h.suspectedAt && length > 0 && length < maxPause {
+	m, length := h.domain, min(h.unanswered, now-d.witnesses(h).since)-d.config.Permit/4
+	if h.suspect && m.heardAt < h.suspectedAt && d.heardByLook > h.suspectedAt && length > 0 && length < maxPause {
 		m.pauses = pauses{m.pauses.lately(now) + length, now}
 	}
 }
@@ -51,7 +52,7 @@ func (d *Detector) mayPause(h *Holder) time.Duration {
 	if more < d.config.Permit/wakingLooks || d.zoneIsSilent(h) {
 		return 0
 	}
-	return min(ReportEvery(d.Permit(h))+d.answerTime(h)+more, cutTime)
+	return min(d.beatDue(h)+d.answerTime(h)+more, cutTime)
 }
 
 // zoneIsSilent reports whether another machine of a suspect's zone is late too, and none has been heard since.

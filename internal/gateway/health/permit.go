@@ -14,13 +14,36 @@ const (
 	// A permit lasts permitPerProcess for each stream of heartbeats on a core, and permitPerWatched for each that runs
 	// the gateway's work. Heartbeats then take about a twentieth of a core at either end.
 	permitPerProcess, permitPerWatched = 8 * time.Millisecond, time.Millisecond
+	// mostBeats come in one permit.
+	mostBeats = 6
 )
 
 // Permit is the length of a holder's permits, which is chosen at each of its reports.
 func (d *Detector) Permit(h *Holder) time.Duration { return cmp.Or(h.permit, d.config.Permit) }
 
-// ReportEvery is how often a holder with some permit should report.
-func ReportEvery(permit time.Duration) time.Duration {
+// heartbeat is the time between a holder's reports: as it is asked for now, and as it was before the latest one.
+type heartbeat struct{ asked, before time.Duration }
+
+// Heartbeat is how often a holder should report.
+func (d *Detector) Heartbeat(h *Holder) time.Duration {
+	return cmp.Or(h.heartbeat.asked, slowestBeat(d.Permit(h)))
+}
+
+// beatDue is how soon a report must follow the last. The holder may have timed it before it got the latest terms.
+func (d *Detector) beatDue(h *Holder) time.Duration { return max(d.Heartbeat(h), h.heartbeat.before) }
+
+// chooseBeat asks for more heartbeats where they take under a fortieth of a core. A pause is timed from the first
+// that it holds up, so a freeze is then found sooner, and yet no shorter pause costs a holder its work.
+func (d *Detector) chooseBeat(h *Holder) heartbeat {
+	beat := heartbeat{slowestBeat(h.permit), h.heartbeat.asked}
+	if h.permit == d.config.Permit && h.Report.Cores > 0 {
+		beat.asked = min(beat.asked, max(d.permitForLoad(h), h.permit/mostBeats))
+	}
+	return beat
+}
+
+// slowestBeat leaves the time to renew a permit.
+func slowestBeat(permit time.Duration) time.Duration {
 	return min(permit/2, max(permit/4, 250*time.Millisecond))
 }
 
@@ -31,9 +54,13 @@ func (d *Detector) choosePermit(h *Holder) (permit, answerTime time.Duration) {
 	if h.Link.Session() == nil {
 		return d.config.Permit, d.config.Permit
 	}
-	perCore := time.Duration(d.perCore(h) * float64(max(h.Report.Owners, 1)) * float64(permitPerProcess))
-	forLoad := max(perCore, time.Duration(d.watched)*permitPerWatched)
+	forLoad := d.permitForLoad(h)
 	return d.allowForDelays(h, max(d.config.Permit, forLoad)), d.allowForDelays(h, max(d.config.Permit, forLoad/2))
+}
+
+func (d *Detector) permitForLoad(h *Holder) time.Duration {
+	perCore := time.Duration(d.perCore(h) * float64(max(h.Report.Owners, 1)) * float64(permitPerProcess))
+	return max(perCore, time.Duration(d.watched)*permitPerWatched)
 }
 
 // allowForDelays lengthens a permit that would run out between heartbeats. Delays that only this link

@@ -138,7 +138,7 @@ func (d *Detector) watchProbations(now clock.Time) {
 			next = h
 		}
 	}
-	if next != nil && now-max(d.probedAt, next.domain.heardAt) >= ReportEvery(d.config.Permit) && d.links.Leased(now) {
+	if next != nil && now-max(d.probedAt, next.domain.heardAt) >= slowestBeat(d.config.Permit) && d.links.Leased(now) {
 		next.Poll, d.probedAt = true, now
 	}
 }

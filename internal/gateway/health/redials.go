@@ -28,7 +28,7 @@ func (d *Detector) redialPause(h *Holder) time.Duration {
 	return d.config.Permit/6 + handshakeTime(h.Link.Session())
 }
 
-func (d *Detector) twoHeartbeats(h *Holder) time.Duration { return 2 * ReportEvery(d.Permit(h)) }
+func (d *Detector) twoHeartbeats(h *Holder) time.Duration { return 2 * slowestBeat(d.Permit(h)) }
 
 // seeksGap reports whether the gateway hears no other machine, and it is this one's turn to be tried.
 func (d *Detector) seeksGap(h *Holder, pause time.Duration, now clock.Time) bool {

@@ -7,7 +7,7 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// This file judges silence. A holder loses its work once it has left a poll unanswered for its
+// This file judges silence. A holder loses its work once a heartbeat or an answer has been due for its
 // answerTime, counted only while the gateway was awake to hear an answer, and witnesses cannot reach
 // it either. If they can, one carries its link. If that fails, or there are none, it has cutTime.
 
@@ -95,9 +95,9 @@ func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 	}
 	// What a permit leaves after a heartbeat is due is cut into four: a poll follows each of the first three.
 	permit, overdue := d.Permit(h), h.Link.Silence(now)
-	step := (permit - ReportEvery(permit)) / (retries + 1)
+	step := (permit - slowestBeat(permit)) / (retries + 1)
 	if running && (!h.suspect || !awaited) { // being given work does not clear a suspect
-		overdue -= ReportEvery(permit)
+		overdue -= d.beatDue(h)
 	}
 	if overdue <= step {
 		if h.suspect && h.Link.Session().HeardSince(h.suspectedAt) {
@@ -106,9 +106,8 @@ func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 		h.suspect, h.unanswered = false, 0
 		return false
 	}
-	if awaited {
-		h.unanswered = min(h.unanswered+min(now-d.judgedAt, permit/wakingLooks), overdue-step)
-	}
+	// Half a step is for a holder that wakes to send its answer.
+	h.unanswered = min(h.unanswered+min(now-d.judgedAt, permit/wakingLooks), overdue-step/2)
 	watched := h.Link.Bound() || !h.bystander
 	if watched && h.polls < retries && now-h.polledAt >= step {
 		h.Poll, h.wanted, h.polledAt = h.Poll || running, !running, now

@@ -52,7 +52,9 @@ func (d *Detector) noteShortage(h *Holder, now clock.Time, short ...*Holder) {
 	for _, other := range short {
 		other.shortSince, other.slowUntil = cmp.Or(other.shortSince, now), now+wire.Probation
 	}
-	if d.standsOut(h, func(other *Holder) bool { return other.getsMoreCPU(h, now) }, now) {
+	// Only a timer that falls into a stop shows it, so when all machines are throttled some take longer to notice.
+	early := h.Report.CPU.Stopped && h.Link.Running() > 0 && now-h.shortSince < d.config.Permit
+	if !early && d.standsOut(h, func(other *Holder) bool { return other.getsMoreCPU(h, now) }, now) {
 		d.markSlow(wire.Probation, now, short...)
 	}
 }

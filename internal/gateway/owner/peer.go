@@ -202,7 +202,11 @@ func (o *Owner) evict(p *Peer, now clock.Time) []*Binding {
 	lost := slices.Clone(p.bindings)
 	if p.running > 0 {
 		o.counts.Evictions++
-		o.config.Logger.Warn("taking work back from a stage", "stage", p.Address.Name, "because", p.reason, "generations", p.running)
+		facts := []any{"stage", p.Address.Name, "because", p.reason, "generations", p.running}
+		if p.reason == stoppedAnswering {
+			facts = append(facts, "silent", p.silence.Lasted.Round(time.Millisecond), "waited_for", p.silence.WaitedFor)
+		}
+		o.config.Logger.Warn("taking work back from a stage", facts...)
 	}
 	died := p.SeemsDead()
 	o.noteEvicted(p, true, now)

@@ -88,7 +88,7 @@ func (h *Holder) staysUnheard(s *link.Session, age time.Duration, now clock.Time
 
 // patience is what owners have with the holder, which follows the network's jitter.
 func (h *Holder) patience(s *link.Session) time.Duration {
-	patience := 2*h.reports.latestEvery + ackAllowance + s.Quickest()
+	patience := 2*max(h.reports.latestEvery, usualReportEvery) + ackAllowance + s.Quickest()
 	if !s.Greeted() {
 		patience *= 2
 	}

@@ -11,7 +11,7 @@ import (
 // This file tells owners how the holder is. Only an owner whose steps it runs needs heartbeats.
 
 const (
-	minReportEvery = 10 * time.Millisecond
+	minReportEvery, usualReportEvery = 10 * time.Millisecond, 60 * time.Millisecond
 	// spareReportEvery is for an owner that has only spares here, and idleReportEvery for one that
 	// has nothing. The second is sent only if the load has changed.
 	spareReportEvery = time.Second
@@ -47,7 +47,7 @@ type reports struct {
 
 func newReports() reports {
 	return reports{
-		next: clock.Never, latestEvery: 60 * time.Millisecond, news: budget.New(newsBurst, minToldEvery),
+		next: clock.Never, latestEvery: usualReportEvery, news: budget.New(newsBurst, minToldEvery),
 	}
 }
 

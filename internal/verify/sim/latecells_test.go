@@ -67,9 +67,11 @@ func TestAHolderIsNotGivenUpWhileHandshakesStillArrive(t *testing.T) {
 	for i, p := range append(stages, last) {
 		s.after(time.Duration(i)*180*time.Millisecond, s.block(p, front))
 	}
+	before := s.count(record.GaveUp, front) // it may have let go of a cell that it had listed as it started
 	c.via = front
 	c.connect()
 	s.awaitClients()
-	s.expect(s.count(record.GaveUp, front) == 0, "measured: it gave %d holders up", s.count(record.GaveUp, front))
+	givenUp := s.count(record.GaveUp, front) - before
+	s.expect(givenUp == 0, "measured: it gave %d holders up", givenUp)
 	s.expectNoStepAgain(c, "its resume")
 }

@@ -111,7 +111,7 @@ var healthMutants = []policyMutant{
 		{"gateway/health/loss.go", "m.loss.missesNeeded()-silent", "-silent"},
 	}},
 	{"stalls", "TestMachinesPauseWithinAPermitCostsItNoWork", []patch{
-		{"gateway/health/waits.go", "case h.unanswered < d.answerTime(h):", "case false:"},
+		{"gateway/health/waits.go", "case h.unanswered < d.answerTime(h) && ", "case false && "},
 	}},
 	{"busy is not sick", "TestMachineThatIsBusyWithItsOwnWorkKeepsIt", []patch{
 		{"gateway/health/slow.go", "used += other.Report.CPU.Used", ""},
