@@ -147,7 +147,7 @@ func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 			continue
 		}
 		// Prompts make way for rebuilds, and tokens do not. However short a rebuild is, it takes a call.
-		score := h.Report.Call + f.RebuildWait(h, now) + max(f.orphansUntil[h]-now, 0) + timeFor(h, Live(h))
+		score := h.Report.Call + f.RebuildQueue(h, now) + timeFor(h, Live(h))
 		score += 2 * tier * time.Duration(h.Verdict)
 		if f.Replica(h) != need.Backup {
 			score += time.Duration(f.random.Float64() * float64(own))
@@ -186,6 +186,11 @@ func (f *Fleet) RebuildWait(h *Holder, now clock.Time) time.Duration {
 		}
 	}
 	return max(drained(h, h.Report.Rebuilds, now), shared)
+}
+
+// RebuildQueue is RebuildWait, with the orphans that other gateways have probably sent it too.
+func (f *Fleet) RebuildQueue(h *Holder, now clock.Time) time.Duration {
+	return f.RebuildWait(h, now) + max(f.orphansUntil[h]-now, 0)
 }
 
 // CopySlowsRebuilds reports whether a new copy would take cores from rebuilds. One that costs a hundredth of its own

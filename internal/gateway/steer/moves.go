@@ -16,6 +16,9 @@ import (
 // handoverTime is how long the last exports of all handovers from one holder may hold up its tokens.
 const handoverTime = 10 * time.Millisecond
 
+// shortWait is how long a stream may have to wait for its heir, when it leaves a holder that is slow but works.
+const shortWait = 150 * time.Millisecond
+
 // destination returns the copy that a stage is to move to, or nil. That is one which was made ready for it at its
 // home or, if its holder is being left, the first that is on a sound holder.
 func (s *Gateway) destination(p *place) *owner.Binding {
@@ -58,13 +61,14 @@ func (s *Gateway) moveSmoothly(p *place, b *owner.Binding, reason string) {
 
 // needsNoCopy reports whether another holder could soon go on with no help from this one.
 func (s *Gateway) needsNoCopy(p *place) bool {
-	if b := s.destination(p); b != nil && p.isNear(b) {
+	if b := s.destination(p); b != nil && s.isNear(p, b) {
 		return true
 	}
 	// What a slow holder would take says little of a peer. A stream that has begun waits for a rebuild,
-	// so that must take less than one more call would here.
+	// so that must take less than one more call would here, with those that are ahead of it.
 	quick := func(h *health.Holder) bool {
-		sooner := inPrompt(p.g) || h != p.holder && time.Duration(p.g.Length())*h.Report.Bulk < p.holder.Report.RecentTime
+		rebuilt := s.fleet.RebuildQueue(h, p.now) + time.Duration(p.g.Length())*h.Report.Bulk
+		sooner := inPrompt(p.g) || h != p.holder && h.Verdict == health.Serving && rebuilt < p.holder.Report.RecentTime
 		return sooner && (h == p.holder || h.Report.Bulk > 0) && movable(p.g, h)
 	}
 	return s.mayRebuildEarly(p) && slices.ContainsFunc(s.fleet.Column(p.stage), quick)
@@ -72,9 +76,10 @@ func (s *Gateway) needsNoCopy(p *place) bool {
 
 // isNear reports whether a stream would hardly wait for a copy. One whose source was still loading has
 // once caught up, and may be far behind.
-func (p *place) isNear(b *owner.Binding) bool {
-	behind := placement.RebuildTime(at(b), p.g.Delivered()-b.Has())
-	return b.Ready() && (p.g.Fresh() || behind < maxMovedRebuild)
+func (s *Gateway) isNear(p *place, b *owner.Binding) bool {
+	wait := placement.RebuildTime(at(b), p.g.Delivered()-b.Has()) + s.fleet.RebuildQueue(at(b), p.now)
+	staying := max(p.holder.Report.RecentTime+p.holder.Report.Lag, p.now-p.g.ProgressAt())
+	return b.Ready() && (p.g.Fresh() || wait < min(max(staying, shortWait), maxMovedRebuild))
 }
 
 // moveWithoutCopy moves a stage off a holder that is failing, and so would be slow to copy. As in a failover,
@@ -88,6 +93,10 @@ func (s *Gateway) moveWithoutCopy(p *place) {
 	switch {
 	case b == nil:
 	case b.Loaded() || isRebuild(b):
+		if need := s.need(p); !isRebuild(b) && p.current.Serving() {
+			need.Bytes, need.Positions = 0, max(p.g.Delivered()-b.Has(), 0)
+			s.fleet.ChargeRebuild(at(b), need, p.now)
+		}
 		s.moveTo(p, b, p.holder.Reason, true)
 	default:
 		s.Load(b, wire.AtOnce, p.now)
