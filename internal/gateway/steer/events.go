@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/endpoint/link"
-	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
@@ -17,8 +16,9 @@ type policy struct{ *Gateway }
 
 func (s policy) Terms(p *owner.Peer) owner.Terms {
 	l := listingOf(p)
-	permit := s.health.Permit(&l.Holder)
-	return owner.Terms{Permit: permit, ReportEvery: health.ReportEvery(permit), CopyLag: l.allowance, Refusing: s.admission.overload() == 1}
+	return owner.Terms{
+		Permit: s.health.Permit(&l.Holder), ReportEvery: s.health.Heartbeat(&l.Holder), CopyLag: l.allowance, Refusing: s.admission.overload() == 1,
+	}
 }
 
 func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
