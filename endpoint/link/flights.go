@@ -116,8 +116,6 @@ func (s *Session) noteLanded(at, now clock.Time) {
 	switch {
 	case waited >= 2*flightWait:
 		f.window = max(window/2, leastFlight)
-	case waited < flightWait && slow(4*window, now-f.sentAt): // on so long a path, each flight costs streams much time
-		f.window = min(4*window, BulkWindow)
 	case waited < flightWait && slow(window, now-f.sentAt): // perhaps only the window made it slow
 		f.window = min(2*window, BulkWindow)
 	}
