@@ -54,26 +54,14 @@ func TestAMachinesFirstPauseWithinAPermitCostsItNoWork(t *testing.T) {
 	}
 }
 
-// The machine is needed as an heir just as its host begins to withhold most of its CPU. Its streams then have no standby
-// that is whole, and must not all wait for one peer to catch up.
-func TestStreamsLeaveASlowHeirAtThePaceOfItsPeers(t *testing.T) {
+// Just after a loss, standbys are far from whole. The streams of a machine that turns slow then must not all wait for one peer to catch up.
+func TestStreamsLeaveASlowMachineAtThePaceOfItsPeers(t *testing.T) {
 	t.Parallel()
-	file := zonedWorkload(12, faultPlan{Do: "cut", Target: "zone", For: 5})
-	file.Cluster.Stages, file.Cluster.Gateways, file.Cluster.Work, file.Cluster.StepDelayMS = 4, 6, 200, 20
-	file.Cluster.StateBytes, file.Cluster.Machines.Layout = 256, "spread"
-	file.Traffic[0] = trafficClass{Streams: 2400, Ramp: 8, Prompt: lengths{800, 0.85, 16000}, Output: lengths{300, 0.8, 2000}}
-	file.Faults[0].At, file.Duration = 12, 15
-	r := newReplay(file, replayOptions{scale: 0.2, trace: tracer()})
-	r.at(12.5, func() {
-		survivor := r.stageHosts[0]
-		if survivor.zone == r.fired[0].hosts[0].zone {
-			survivor = r.stageHosts[1]
-		}
-		r.withhold(survivor, 0.6, 8*time.Millisecond)
-	})
-	r.run()
-	worst, moved := r.fired[0].worstExtra, r.waits.moves["it is slow"]
-	if measured(t, "the worst extra wait was %.0f ms, and %d stages left it", ms(worst), moved); worst > 900*time.Millisecond || moved == 0 {
-		t.Error("want at most 900 ms, and some")
+	file := zonedWorkload(3, faultPlan{Do: "kill", Target: "machine"})
+	file.Faults = append(file.Faults, faultPlan{At: 5.05, Do: "throttle", Target: "machine", Duty: 0.4, For: 3})
+	file.Cluster.Work, file.Cluster.StateBytes = *cores, *shrink
+	file.Traffic[0] = trafficClass{Streams: 150, Ramp: 4, Prompt: lengths{800, 0.5, 4000}, Output: lengths{300, 0.5, 2000}}
+	if got := expectHarm(t, file, harm{extra: 400 * time.Millisecond}); got.moves < 50 {
+		t.Errorf("only %d stages left it", got.moves)
 	}
 }
