@@ -30,7 +30,9 @@ func (d *Detector) Heartbeat(h *Holder) time.Duration {
 }
 
 // beatDue is how soon a report must follow the last. The holder may have timed it before it got the latest terms.
-func (d *Detector) beatDue(h *Holder) time.Duration { return max(d.Heartbeat(h), h.heartbeat.before) }
+func (d *Detector) beatDue(h *Holder) time.Duration {
+	return min(max(d.Heartbeat(h), h.heartbeat.before), slowestBeat(d.Permit(h)))
+}
 
 // chooseBeat asks for more heartbeats where they take under a fortieth of a core. A pause is timed from the first
 // that it holds up, so a freeze is then found sooner, and yet no shorter pause costs a holder its work.

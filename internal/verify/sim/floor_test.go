@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -54,14 +55,30 @@ func TestAMachinesFirstPauseWithinAPermitCostsItNoWork(t *testing.T) {
 	}
 }
 
-// Just after a loss, standbys are far from whole. The streams of a machine that turns slow then must not all wait for one peer to catch up.
-func TestStreamsLeaveASlowMachineAtThePaceOfItsPeers(t *testing.T) {
+// A machine's host begins to withhold most of its CPU just as it takes over from a lost zone. Its streams then have
+// no standby that is whole, and must not all wait for one peer to catch up.
+func TestStreamsLeaveASlowHeirAtThePaceOfItsPeers(t *testing.T) {
 	t.Parallel()
-	file := zonedWorkload(3, faultPlan{Do: "kill", Target: "machine"})
-	file.Faults = append(file.Faults, faultPlan{At: 5.05, Do: "throttle", Target: "machine", Duty: 0.4, For: 3})
-	file.Cluster.Work, file.Cluster.StateBytes = *cores, *shrink
-	file.Traffic[0] = trafficClass{Streams: 150, Ramp: 4, Prompt: lengths{800, 0.5, 4000}, Output: lengths{300, 0.5, 2000}}
-	if got := expectHarm(t, file, harm{extra: 400 * time.Millisecond}); got.moves < 50 {
-		t.Errorf("only %d stages left it", got.moves)
+	moved := 0
+	for seed := range uint64(3) {
+		file := zonedWorkload(12, faultPlan{Do: "cut", Target: "zone", For: 5})
+		file.Cluster.Stages, file.Cluster.Gateways, file.Cluster.Work, file.Cluster.StepDelayMS = 4, 6, 200, 20
+		file.Cluster.StateBytes, file.Cluster.Machines.Layout = 256, "spread"
+		file.Traffic[0] = trafficClass{Streams: 2400, Ramp: 8, Prompt: lengths{800, 0.85, 16000}, Output: lengths{300, 0.8, 2000}}
+		file.Seed, file.Faults[0].At, file.Duration = file.Seed+seed, 12, 14
+		r := newReplay(file, replayOptions{scale: 0.2, trace: tracer()})
+		r.at(12.2, func() {
+			survivor := slices.IndexFunc(r.stageHosts, func(h *host) bool { return !slices.Contains(r.fired[0].hosts, h) })
+			r.withhold(r.stageHosts[survivor], 0.6, 8*time.Millisecond)
+		})
+		r.run()
+		moved += r.waits.moves["it is slow"]
+		worst := r.fired[0].worstExtra
+		if measured(t, "seed %d: the worst extra wait was %.0f ms", seed, ms(worst)); worst > time.Second {
+			t.Error("want at most a second")
+		}
+	}
+	if moved == 0 {
+		t.Error("no stage left the slow machine")
 	}
 }

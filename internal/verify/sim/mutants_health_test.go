@@ -113,6 +113,21 @@ var healthMutants = []policyMutant{
 	{"stalls", "TestMachinesPauseWithinAPermitCostsItNoWork", []patch{
 		{"gateway/health/waits.go", "case h.unanswered < d.answerTime(h) && ", "case false && "},
 	}},
+	{"a machine's first heartbeats", "TestASilentMachineIsGivenUpLittleOverAPermitLater", []patch{
+		{"gateway/health/waits.go", " && d.machineUnanswered(h.domain, now) < d.answerTime(h)", ""},
+	}},
+	{"cheap heartbeats", "TestASilentMachineIsGivenUpLittleOverAPermitLater", []patch{
+		{"gateway/health/permit.go", "h.Report.Cores > 0 {", "false {"},
+	}},
+	{"a record of pauses", "TestAMachineThatHasLatelyPausedGetsTimeForALongerPause", []patch{
+		{"gateway/health/strain.go", "d.notePause(h, now)", ""},
+	}},
+	{"a witness is asked again", "TestAWitnessIsAskedAgainAboutAStageThatItReached", []patch{
+		{"gateway/health/witnesses.go", "if now-q.askedAt < permit+q.askedAt-q.openedAt {", "if true {"},
+	}},
+	{"the queue at an heir", "TestStreamsLeaveASlowHeirAtThePaceOfItsPeers", []patch{
+		{"gateway/steer/moves.go", "min(max(staying, shortWait), maxMovedRebuild)", "staying+time.Hour"},
+	}},
 	{"busy is not sick", "TestMachineThatIsBusyWithItsOwnWorkKeepsIt", []patch{
 		{"gateway/health/slow.go", "used += other.Report.CPU.Used", ""},
 	}},
