@@ -38,7 +38,7 @@ func newFleet() (*Detector, []*Holder) {
 
 // strainMachines makes so many machines strained for good, from the first.
 func (d *Detector) strainMachines(count int) {
-	d.strain = strain{machines: machineCount, strained: count, late: time.Duration(count) * time.Second}
+	d.strain = strain{machines: machineCount, timed: machineCount, strained: count, late: time.Duration(count) * time.Second}
 	for _, m := range d.domains[:count] {
 		m.lateness = lateness{longest: time.Second, until: clock.Never, counted: time.Second}
 	}

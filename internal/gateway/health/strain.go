@@ -35,22 +35,26 @@ func (l *lateness) add(late time.Duration, now clock.Time) {
 	l.longest, l.until = max(l.longest, late), max(l.until, now+min(max(late, lateMemory), maxTimeout))
 }
 
-// strain counts all machines and the strained ones, and adds up how late those were.
+// strain counts all machines, those whose answers have lately been timed, and the strained ones. It adds up how late those were.
 type strain struct {
-	machines, strained int
-	late               time.Duration
+	machines, timed, strained int
+	late                      time.Duration
 }
 
 func (s strain) widespread() bool { return 2*s.strained > s.machines }
 
-// stretch goes by the cube of the share, so a few machines cost little.
+// stretch goes by the cube of the share, so a few machines cost little. A gateway that uses few machines knows nothing
+// of the others, so its share of those few counts too, but for a shorter tail.
 func (s strain) stretch(timeout time.Duration) time.Duration {
 	if s.strained == 0 {
 		return timeout
 	}
-	share := float64(s.strained) / float64(s.machines)
-	longest := min(lateTail*s.late/time.Duration(s.strained), maxTimeout)
-	return timeout + time.Duration(share*share*share*float64(max(longest-timeout, 0)))
+	among := func(machines int, tail time.Duration) time.Duration {
+		share := float64(s.strained) / float64(max(machines, s.strained))
+		longest := min(tail*s.late/time.Duration(s.strained), maxTimeout)
+		return time.Duration(share * share * share * float64(max(longest-timeout, 0)))
+	}
+	return timeout + max(among(s.machines, lateTail), among(s.timed, lateTail/2))
 }
 
 // stretch returns a timeout for evidence against a holder, which its own machine's strain does not lengthen.
@@ -80,6 +84,9 @@ func (d *Detector) countStrain(now clock.Time) {
 		}
 		if m.loss.heavy(now) {
 			l.counted = max(l.counted, resendTime)
+		}
+		if l.counted > 0 || now-m.timedAt < lateMemory {
+			d.strain.timed++
 		}
 		if l.counted > 0 {
 			d.strain.strained, d.strain.late = d.strain.strained+1, d.strain.late+l.counted
