@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/sys/clock"
@@ -52,11 +53,16 @@ func (d *Detector) noteShortage(h *Holder, now clock.Time, short ...*Holder) {
 	for _, other := range short {
 		other.shortSince, other.slowUntil = cmp.Or(other.shortSince, now), now+wire.Probation
 	}
-	// Only a timer that falls into a stop shows it, so when all machines are throttled some take longer to notice.
-	early := h.Report.CPU.Stopped && h.Link.Running() > 0 && now-h.shortSince < d.config.Permit
-	if !early && d.standsOut(h, func(other *Holder) bool { return other.getsMoreCPU(h, now) }, now) {
+	if !d.mayBeFirstOfAll(h, now) && d.standsOut(h, func(other *Holder) bool { return other.getsMoreCPU(h, now) }, now) {
 		d.markSlow(wire.Probation, now, short...)
 	}
+}
+
+// mayBeFirstOfAll reports whether a working holder has only just been stopped, and another machine has stalled too.
+// A stop shows only if a timer falls into it, so when all machines are throttled, some take longer to notice.
+func (d *Detector) mayBeFirstOfAll(h *Holder, now clock.Time) bool {
+	stalled := func(m *domain) bool { return m != h.domain && now < m.stalledUntil }
+	return h.Report.CPU.Stopped && h.Link.Running() > 0 && now-h.shortSince < d.config.Permit && slices.ContainsFunc(d.domains, stalled)
 }
 
 // wellWeight is how many machines in trouble count as one that is well. Once a shortage has lasted, those that have

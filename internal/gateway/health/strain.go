@@ -49,9 +49,9 @@ func (s strain) stretch(timeout time.Duration) time.Duration {
 	if s.strained == 0 {
 		return timeout
 	}
-	among := func(machines int, tail time.Duration) time.Duration {
+	among := func(machines, tail int) time.Duration {
 		share := float64(s.strained) / float64(max(machines, s.strained))
-		longest := min(tail*s.late/time.Duration(s.strained), maxTimeout)
+		longest := min(time.Duration(tail)*s.late/time.Duration(s.strained), maxTimeout)
 		return time.Duration(share * share * share * float64(max(longest-timeout, 0)))
 	}
 	return timeout + max(among(s.machines, lateTail), among(s.timed, lateTail/2))
