@@ -37,12 +37,18 @@ func TestAsksThinOutWhenJurorsAreLate(t *testing.T) {
 	s.expect(!slices.ContainsFunc(s.processes, func(p *process) bool { return !p.hasItsName() }), "a lease has lapsed")
 }
 
+// Single runs range from 0.9 to 1.4, by the delays that they draw.
 func TestADirectoryThatIsOnlySlowBringsFewAsks(t *testing.T) {
-	s := withJuries(t, 1, 7)
-	s.latency = 250 * time.Millisecond
-	asks := s.asksPerSecond(20 * time.Second)
-	measured(t, "a process asks %.1f times a second", asks)
-	s.expect(asks < 1.2, "want under 1.2")
+	const runs = 16
+	asks := 0.0
+	for seed := range uint64(runs) {
+		s := withJuries(t, seed, 7)
+		s.latency = 250 * time.Millisecond
+		asks += s.asksPerSecond(20*time.Second) / runs
+	}
+	if measured(t, "a process asks %.2f times a second", asks); asks >= 1.2 {
+		t.Error("want under 1.2")
+	}
 }
 
 // A juror that was not asked for a whole lease would have acknowledged the mark.
