@@ -1,0 +1,72 @@
+# A silent machine is one fact
+
+## The problem
+
+At full size, a zone's loss made half of 100,000 streams wait over a second, while the survivors were two fifths idle. They waited for verdicts. A verdict took 0.2 s in a clean test and up to 2.6 s on real machines, because four allowances stretched it on weak evidence.
+
+| Allowance | What earned it | What it gave |
+| --- | --- | --- |
+| Lost packets | One packet of the machine's, in the last 1.7 s | 1.7 s |
+| Crowding | A stage's bulk data was acknowledged 4 ms late, three times | Up to 2.5 s, for 10 s |
+| Strain | One lost packet made a machine "strained", and the share was taken among the few that the gateway had just timed | Up to 3 s, and permits of half that |
+| A witness's word | It had once reached the suspect, however long ago | 1.7 s |
+
+The history did not say which of these a verdict had waited for, so crowding's part was inferred. Every move off a silent stage now has `silent_ns` and `waited_for`, and the log has both too. `health/waits.go` lists all that a verdict can wait for, in one function.
+
+## What replaced them
+
+- **Loss takes more misses, not more time.** Each silent link to a machine, and each failed dial of a witness, is a separate miss. The gateway knows the machine's loss rate, and wants so many misses that bad luck has a chance of 1 in 100,000: three at 0.1%, nine at 5%. Witnesses make the missing dials side by side. A prototype waived the allowance if three links were silent together. That does nothing for a machine with one stage, which is the usual one for a large model.
+- **Strain goes by how late answers were.** A machine is strained if an answer really came late, or if it loses over 2% of its packets. The ceiling is eight times the measured lateness, not 3 s.
+- **A machine's own record.** One that has been wholly silent and come back, or whose packets the kernel has seen queue, gets three times that, fading over 5 s. A silent zone gets none.
+- **A witness that reached the suspect is asked again,** after one, three and seven permits.
+
+`Report.Crowding` is gone, with the sender's own patience for a full link.
+
+## Two things that were not verdicts
+
+With those changes, every verdict in `lossy-cell` at 0.5% loss came within 220 ms, and the worst stream still waited 0.9 to 1.4 s in three seeds of four.
+
+- **A failover opens hundreds of connections, and TCP repeats a lost first packet after a second.** A dial is now made again after 50 and 150 ms. That is done for the TCP connection alone, which the kernel answers. A second try of the whole handshake would double the work of a peer that is only overloaded.
+- **Light loss moved 5,000 stages.** As loss began, the first machine to lose four packets stood out from the others, and was left. Later no machine counted as clean, so one that lost 10% could not be left. Both came from counting single packets. Only loss beyond 2% of a machine's frames counts now.
+
+The two were changed together: the same seeds then cost 320 to 409 ms.
+
+## Figures
+
+FIGURES
+
+## Thin links
+
+Crowding did help where a link is really thin. These are false verdicts in 24 simulated minutes.
+
+| What fills the link | ea9b975e | No allowance, and the record of pauses | And the kernel's queueing |
+| --- | --: | --: | --: |
+| Activations, 2 Mbit/s | 20 | 41 | 18 |
+| Copies, 4 Mbit/s | 46 | Not run | 37 |
+| Copies, 10 Mbit/s | 3 | Not run | 18 |
+
+The simulator had counted only one direction of a round trip's queueing. With that as it was, the last column was 32, 63 and 32.
+
+**Flights could not bound that queue.** First flights of 12, 16, 24 and 32 KiB gave 47, 31, 44 and 41, which is noise. Not growing a window on a thin link gave 47, and growing it only on a long path 40. One batch of tokens fills such a link for 200 ms, and neither those nor copies go in flights. So copies at 10 Mbit/s are worse than they were, within the known issue `thin-cable-redoes-steps`.
+
+On real sockets the kernel's average round trip includes delayed acknowledgements: a gateway's were 4 ms at the median, and 14 ms for the slowest tenth. So it confirms a queue less strictly than the simulator's does.
+
+## The floor
+
+A verdict came a permit after the suspect's own poll, which followed its own missed heartbeat: 135 to 215 ms after the fault. Cutting the poll to 30 ms would save 90. But the time to a verdict is also the longest pause that costs no work, and a pause of under a permit is promised to cost none. With that poll, a pause of 60 ms just before a heartbeat would.
+
+So the time is still one permit, and starts sooner:
+
+- It counts from when the heartbeat was due, not from the look that sent the poll.
+- A machine's second missed heartbeat starts it for all that machine's stages. The first may be one process's own pause.
+- Heartbeats come up to six times in a permit, where that takes under a fortieth of a core.
+
+A frozen worker in `make bench-serving` cost 0.29, 0.29 and 0.29 s before, and 0.23, 0.21 and 0.23 after, on four cores of a busy host. The least that keeps the promise is 0.20 s: up to 40 ms since the last token, the permit, and 40 ms to make the token again. To go lower, shorten `--permit`.
+
+The price is that pauses of 130 to 190 ms, which used to be forgiven by luck of timing, now cost a machine its work unless it has a record of pauses.
+
+## Wrong guesses
+
+- **That strain should be counted against all machines alone.** A gateway that uses six machines of twenty then ignores that all six are late. A sudden lag of 1.2 s everywhere cost work in 4 runs of 24, against 1 before. The share among timed machines counts again, with half the tail: 1 run of 48.
+- **That a pause is any silence that ends.** A cut of the gateway then gave every machine a record, and the next freeze cost 1.7 s. A pause counts only while the gateway hears other machines.
+- **That pauses could be capped at three permits.** That left 136 false verdicts in ten minutes of copies at 4 Mbit/s, where a cap of 1.7 s left 35.
