@@ -31,10 +31,6 @@ With those changes, every verdict in `lossy-cell` at 0.5% loss came within 220 m
 
 The two were changed together: the same seeds then cost 320 to 409 ms.
 
-## Figures
-
-FIGURES
-
 ## Thin links
 
 Crowding did help where a link is really thin. These are false verdicts in 24 simulated minutes.
