@@ -81,6 +81,8 @@ type Holder struct {
 
 	Verdict Verdict
 	Reason  string
+	// Unwell means that it has lately been found slow. It may be Serving all the same, if its peers have no room for its work.
+	Unwell bool
 	// Barred is the reason for that verdict, or "".
 	Barred string
 	// ServingSince is when the holder last came back, with nothing to do. Package placement may put it earlier.
@@ -115,6 +117,7 @@ type domain struct {
 	inquiry           *inquiry   // the latest
 	timedAt           clock.Time // when it last sent a heartbeat, or answered a poll for another's sake
 	stalledUntil      clock.Time // see getsMoreCPU
+	withheld          withheld
 	pauses            pauses
 	lateness          lateness
 	loss              lossRate
@@ -255,6 +258,7 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	h.NoteDrain(report.Draining)
 	h.silence = silence{}
 	d.judgeSpeed(h, now)
+	d.judgeWithheld(h, now)
 	d.judgeNetwork(h, now)
 	d.judgeLease(h, now)
 	d.decide(h, now)
@@ -297,6 +301,7 @@ func (d *Detector) decide(h *Holder, now clock.Time) {
 		h.leftUntil = 0 // it is needed after all, and its work must not go back and forth
 	}
 	h.Verdict, h.Reason = d.verdict(h, now)
+	h.Unwell = now < h.slowUntil
 	if h.Verdict == Slow && !h.knownSlow {
 		d.config.Logger.Warn("moving work off a slow stage", "stage", h.Name, "wait_for_core", h.Report.CPUWait, "call", h.Report.RecentTime)
 	}

@@ -57,6 +57,12 @@ func (r *Replica) Viable() bool {
 	return r.mostly(func(h *Holder) bool { return h.Verdict == health.Serving })
 }
 
+func (r *Replica) unwell() bool {
+	return slices.ContainsFunc(r.stages, func(holders []*Holder) bool {
+		return slices.ContainsFunc(holders, func(h *Holder) bool { return h.Unwell })
+	})
+}
+
 // Abandoned reports whether half of the replica's stages are gone or going. A suspect may yet answer.
 func (r *Replica) Abandoned() bool {
 	return !r.mostly(func(h *Holder) bool { return h.Verdict == health.Serving || h.Verdict == health.Suspect })
@@ -288,7 +294,7 @@ func (f *Fleet) reliefLoad(r *Replica, now clock.Time) float64 {
 func (f *Fleet) findLightest(now clock.Time) (lightest *Replica) {
 	least := math.Inf(1)
 	for _, r := range f.ring {
-		if load := f.reliefLoad(r, now); load < least && r.Viable() {
+		if load := f.reliefLoad(r, now); load < least && r.Viable() && !r.unwell() {
 			lightest, least = r, load
 		}
 	}

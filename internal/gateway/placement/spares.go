@@ -67,14 +67,14 @@ func (f *Fleet) sharedRisk(a, b *Replica) (risk int) {
 // Partner returns a holder for a generation's standby, or nil. The generation's number draws it, so all
 // its stages go to one replica if they can, and the loss of its whole home leaves it on one again.
 // The draw ignores load: the least loaded is a newcomer, which every gateway would flood at once.
-// It only passes over one that cannot keep up with the copies that it has.
+// It only passes over one that is unwell, or cannot keep up with the copies that it has.
 func (f *Fleet) Partner(need Need, generation uint64, now clock.Time) (best *Holder) {
 	if home := f.Replica(need.Away); home != nil {
 		partners, draws := f.partnersOf(home), rand.NewPCG(generation, 0)
 		for range partners {
 			switch h := partners[draws.Uint64()%uint64(len(partners))].At(need.Away.Stage); {
 			case h == nil || !need.fits(h) || f.machines && h.Together(need.Away):
-			case h.Report.GrantWait < freeBacklog:
+			case h.Report.GrantWait < freeBacklog && !h.Unwell:
 				return h
 			case best == nil:
 				best = h

@@ -168,6 +168,9 @@ func (s *Gateway) reconcileHealthy(p *place) {
 
 // shouldGoHome lets a move that nothing forces start only while no copy is behind at either end.
 func (s *Gateway) shouldGoHome(p *place, home *health.Holder) bool {
+	if home.Unwell {
+		return false
+	}
 	if !p.g.Findable() {
 		return false // it has had no token since its last move, and might never get one
 	}

@@ -103,7 +103,7 @@ func (s *Gateway) raceRebuild(p *place) {
 	need.Positions, need.Backup = p.g.Length(), nil
 	own := time.Duration(need.Positions) * p.holder.Report.Bulk
 	h := s.fleet.Heir(need, p.now)
-	mayLose := p.holder.Verdict == health.Slow || own > longRebuild || 2*own < s.fleet.RebuildWait(p.holder, p.now)
+	mayLose := p.holder.Verdict == health.Slow || p.holder.Unwell || own > longRebuild || 2*own < s.fleet.RebuildWait(p.holder, p.now)
 	if p.g.Fresh() && h != nil { // the rest of it will wait behind that peer's prompts
 		mayLose = 2*(h.Report.Backlog+own) < p.holder.Report.Backlog
 	}

@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// withheldRun has the hosts of the first so many machines withhold a share of their CPU from the fourth second on.
+// It returns how many stages the first ran just before, and two seconds later.
+func withheldRun(t *testing.T, machines int, share float64) (r *replay, before, after int) {
+	t.Helper()
+	file := zonedWorkload(6, faultPlan{})
+	file.Faults, file.Duration = nil, 6
+	file.Cluster.Work, file.Traffic[0].Streams, file.Traffic[0].Output = 1500, 300, lengths{400, 0.3, 800}
+	r = newReplay(file, replayOptions{trace: tracer()})
+	running := func(count *int) func() {
+		return func() {
+			for _, p := range r.processes {
+				if p.host == r.stageHosts[0] {
+					*count += p.live()
+				}
+			}
+		}
+	}
+	r.at(3.99, running(&before))
+	r.at(5.99, running(&after))
+	for _, h := range r.stageHosts[:machines] {
+		r.at(4, func() { r.withhold(h, share, 5*time.Millisecond) })
+	}
+	r.run()
+	measured(t, "with %v withheld from %d, the first ran %d stages and then %d; moves %v", share, machines, before, after, r.waits.moves)
+	return r, before, after
+}
+
+func TestABusyMachineWhoseHostWithholdsMostOfItsCPUIsLeft(t *testing.T) {
+	t.Parallel()
+	if _, before, after := withheldRun(t, 1, 0.6); before == 0 || after > before/10 {
+		t.Error("want nine tenths of its work gone")
+	}
+}
+
+func TestWithheldCPUMovesNothingIfItIsLittleOrEverywhere(t *testing.T) {
+	t.Parallel()
+	for machines, share := range map[int]float64{1: 0.15, 6: 0.5} {
+		if r, _, _ := withheldRun(t, machines, share); r.waits.moves["it is slow"] > 0 {
+			t.Error("want no move")
+		}
+	}
+}
