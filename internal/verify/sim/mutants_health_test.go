@@ -128,6 +128,9 @@ var healthMutants = []policyMutant{
 	{"the queue at an heir", "TestStreamsLeaveASlowHeirAtThePaceOfItsPeers", []patch{
 		{"gateway/steer/moves.go", "min(max(staying, shortWait), maxMovedRebuild)", "staying+time.Hour"},
 	}},
+	{"a mean of withheld CPU", "TestABusyMachineWhoseHostWithholdsMostOfItsCPUIsLeft", []patch{
+		{"gateway/health/health.go", "d.judgeWithheld(h, now)", ""},
+	}},
 	{"busy is not sick", "TestMachineThatIsBusyWithItsOwnWorkKeepsIt", []patch{
 		{"gateway/health/slow.go", "used += other.Report.CPU.Used", ""},
 	}},
