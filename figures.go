@@ -44,9 +44,6 @@ type HolderStats struct {
 	HeldBytes, DiskBytes int64
 	// KeptBytes is the finished turns, wherever they are.
 	KeptBytes int64
-	// UncopiedBytes is the state of running generations that no standby has been sent. SecondUncopiedBytes is
-	// what no second one has, of the generations that would take over 2.5 s to rebuild.
-	UncopiedBytes, SecondUncopiedBytes int64
 	// Steps, Rebuilt, Copied, Reused and Fenced count positions.
 	Steps, Rebuilt, Copied, Reused, Fenced uint64
 	Batches, Declined, Diverged            uint64

@@ -130,9 +130,6 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	if limited, ok := prepared.Engine.(model.Limited); ok {
 		settings.Limits = limited.Limits()
 	}
-	if overlapping, ok := prepared.Engine.(model.Overlapping); ok {
-		settings.Overlaps = overlapping.Overlaps()
-	}
 	if err := s.openStore(config.Store); err != nil {
 		p.Finish()
 		return nil, err

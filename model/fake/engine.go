@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"sync"
 	"time"
 
 	"fernhollow.example/baton/internal/base/blocks"
@@ -33,9 +32,6 @@ func (e *engine) Limits() model.Limits {
 	}
 	return model.Limits{Positions: callPositions}
 }
-
-// Overlaps implements [model.Overlapping]. With no call cost, the engine keeps the stage's core busy anyway.
-func (e *engine) Overlaps() bool { return e.model.callCost > 0 }
 
 // occupyDevice pays for one call, and refuses one that is too large, as a device would.
 func (e *engine) occupyDevice(batch []model.Step) error {
@@ -88,11 +84,9 @@ func (e *engine) advance(s *state, step *model.Step, offset int) {
 	}
 	s.latest = h.chain(sum, e.model.work)
 
-	s.growing.Lock()
 	record, _ := s.positions.Space(1)
 	repeat(record, &s.latest)
 	s.positions.Commit(1)
-	s.growing.Unlock()
 
 	out := h.sum(append(append(h.message(), s.latest[:]...), 1))
 	switch {
@@ -113,26 +107,19 @@ func repeat(dst []byte, sum *digest) {
 
 // state is one generation's state at one stage.
 type state struct {
-	growing       sync.Mutex // keeps an export from reading positions while more are added
 	positions     blocks.Array
 	positionBytes int
 	sampler       *sampler // nil for a plain request
 	latest        digest   // the start of the last position's record, kept here to spare a cache miss
 }
 
-func (s *state) Export(dst []byte, from, count int) {
-	s.growing.Lock()
-	defer s.growing.Unlock()
-	s.positions.CopyTo(dst, from, count)
-}
+func (s *state) Export(dst []byte, from, count int) { s.positions.CopyTo(dst, from, count) }
 
 func (s *state) Import(src []byte, count int) error {
 	if len(src) != count*s.positionBytes {
 		return fmt.Errorf("%d positions of state take %d bytes, got %d", count, count*s.positionBytes, len(src))
 	}
 	if count > 0 {
-		s.growing.Lock()
-		defer s.growing.Unlock()
 		s.positions.Append(src, count)
 		s.latest = digest(src[len(src)-s.positionBytes:][:sha256.Size])
 	}

@@ -7,29 +7,22 @@ package pace
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
 const (
-	// The rate is judged once in each interval.
+	// The rate changes once in each interval.
 	interval = 50 * time.Millisecond
 	// Round trips may queue for between minTarget and maxTarget, which is well within a permit.
 	minTarget, maxTarget = 3 * time.Millisecond, 20 * time.Millisecond
 	// Single round trips often wait for a core. A queue counts only if more than three in four of them meet it.
 	quorum = 4
-	// A round trip that meets no queue raises a rate that holds copies back by climb. That takes it from
-	// restingRate to 10 Gbit/s in 22 such trips. Two count in the time of one, so it cannot double unseen.
-	climb, climbsPerTrip = 1.25, 2
-	// A rate that a queue has halved is near what the path carries. For fullMemory it grows only by the interval.
-	fullMemory = 500 * time.Millisecond
-	// MuchExposed is the cost of a crash from which copies go before other work.
+	// MuchExposed is the cost of a crash beyond which only queues limit the rate.
 	MuchExposed = time.Second
-	// These are in bytes a second. A rate that is not used goes back to restingRate, most of the way in restTime.
+	// These are in bytes a second. A rate that is not used goes back to restingRate.
 	minRate, restingRate = 2 << 20, 8 << 20
-	restTime             = 32 * interval
 )
 
 // IsLong reports whether a round trip has queued for longer than any copy is worth.
@@ -49,11 +42,13 @@ const (
 // Rate is how fast a process moves state that no stream waits for. The processes of a machine see the
 // same queues, so they need not agree on anything. The zero value is ready.
 type Rate struct {
+	// Produced is the bytes a second that the engine could compute.
+	Produced float64
+
 	bytesPerSecond float64
 	freeAt         [lanes]clock.Time
 	observedAt     clock.Time
-	climbsAt       clock.Time // the earliest for the next climb
-	holdsBack      bool       // some piece has had to wait since the last
+	uncappedUntil  clock.Time
 
 	// These are of the present interval.
 	since         clock.Time
@@ -64,47 +59,35 @@ type Rate struct {
 // BytesPerSecond is the present rate.
 func (r *Rate) BytesPerSecond() float64 { return max(cmp.Or(r.bytesPerSecond, restingRate), minRate) }
 
-// Trip is what one round trip of a copy has shown.
-type Trip struct {
-	// Quickest is the path's round trip with no queue, and Queueing is how much longer this one took.
-	Quickest, Queueing time.Duration
-	// Exposed is the rebuild time that a crash of either end would cause. The more of that a copy
-	// can save, the longer a queue it is worth.
-	Exposed time.Duration
-	// Crowded says that the machine has no core to spare. The kernel runs a process that wakes ahead of
-	// those that compute, so its round trips show little of that. It counts as a short queue.
-	Crowded bool
-}
-
-// BytesIn is what the rate allows in some time.
-func (r *Rate) BytesIn(d time.Duration) int { return int(r.BytesPerSecond() * d.Seconds()) }
-
-// Observe takes one round trip.
+// Observe takes how long one round trip of a copy has queued. exposed is the rebuild time that a crash
+// of either end would cause: the more of that a copy can save, the longer a queue it is worth.
 //
 // Copies that arrive together count once. At a low rate an interval has only one such batch, and
 // if that could halve the rate, a machine with a little jitter would never get off the floor.
 //
 // Several peers can fill a cable before an interval has ended, and a dropped packet costs a stream 200 ms.
 // So a queue beyond any target gets time to shrink at once. That neither marks the rate nor lowers its floor.
-func (r *Rate) Observe(trip Trip, now clock.Time) {
-	if trip.Crowded {
-		trip.Queueing += minTarget + time.Millisecond
-	}
-	if IsLong(trip.Queueing) && r.BytesPerSecond() > minRate {
-		shrunkAt := now + min(trip.Queueing-maxTarget, interval)
+func (r *Rate) Observe(queueing, exposed time.Duration, now clock.Time) {
+	if IsLong(queueing) && r.BytesPerSecond() > minRate {
+		shrunkAt := now + min(queueing-maxTarget, interval)
 		r.freeAt[Sending], r.freeAt[Receiving] = max(r.freeAt[Sending], shrunkAt), max(r.freeAt[Receiving], shrunkAt)
 	}
+	r.Expose(exposed, now)
 	if now-r.observedAt < time.Millisecond {
 		return
 	}
 	r.observedAt = now
 	r.adjust(now)
 	r.samples++
-	if trip.Queueing > min(minTarget+trip.Exposed/64, maxTarget) {
+	if queueing > min(minTarget+exposed/64, maxTarget) {
 		r.late++
 	}
-	if trip.Queueing <= minTarget && r.holdsBack && now >= r.climbsAt {
-		r.bytesPerSecond, r.climbsAt, r.holdsBack = r.BytesPerSecond()*climb, now+trip.Quickest/climbsPerTrip, false
+}
+
+// Expose takes the wait that a crash would cause, for lack of the transfers that are still to be made.
+func (r *Rate) Expose(exposed time.Duration, now clock.Time) {
+	if exposed > MuchExposed {
+		r.uncappedUntil = now + 4*interval
 	}
 }
 
@@ -117,12 +100,17 @@ func (r *Rate) adjust(now clock.Time) {
 	used := float64(max(r.spent[Sending], r.spent[Receiving], r.spent[Loading])) / elapsed.Seconds()
 	switch {
 	case r.samples >= quorum && r.late*quorum > r.samples*(quorum-1):
-		rate, r.climbsAt = rate/2, now+fullMemory
+		rate /= 2
 	case r.samples > 0 && r.late == r.samples: // too few to tell
 	case used > rate*3/4:
 		rate *= 1.1
 	default: // calm says nothing of a rate that was not used, so a burst has to earn its own
-		rate = restingRate + (rate-restingRate)*math.Exp(-float64(elapsed)/float64(restTime))
+		rate += (restingRate - rate) / 32
+	}
+	// Twice what the engine produces keeps up with a prompt and catches up as well, so more is worth no delay.
+	// But state that comes from the store, or whose standby was lost, is there all at once.
+	if now >= r.uncappedUntil {
+		rate = min(rate, 2*r.Produced)
 	}
 	r.bytesPerSecond, r.since, r.spent = rate, now, [lanes]int{}
 	if r.samples >= quorum || now-r.observedAt > time.Second { // saves bring no samples that would outvote old ones
@@ -139,6 +127,5 @@ func (r *Rate) Spend(lane Lane, bytes int, least time.Duration, now clock.Time) 
 	r.adjust(now)
 	r.spent[lane] += bytes
 	rest := time.Duration(float64(bytes) / r.BytesPerSecond() * float64(time.Second))
-	paidAt := max(r.freeAt[lane], now-interval/4) + rest
-	r.freeAt[lane], r.holdsBack = max(paidAt, now+least), r.holdsBack || paidAt > now+least
+	r.freeAt[lane] = max(max(r.freeAt[lane], now-interval/4)+rest, now+least)
 }

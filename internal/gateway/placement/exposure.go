@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/health"
-	"fernhollow.example/baton/internal/stage/holder"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -14,7 +13,7 @@ import (
 // to compute again what no standby has. It must be within maxExposed, and the sum over a holder's
 // generations within that for each peer that would share them.
 
-const maxExposed = holder.MaxExposed
+const maxExposed = 2500 * time.Millisecond
 
 // RebuildTime is the engine's time for some positions of one of a holder's generations.
 func RebuildTime(h *Holder, positions int) time.Duration {

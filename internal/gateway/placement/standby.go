@@ -53,15 +53,10 @@ func (f *Fleet) Allowance(h *Holder) int { return f.allowance(h, h.Report.Leisur
 func (f *Fleet) WorthStoring(h *Holder, length int) bool { return length > f.allowance(h, 0) }
 
 func (f *Fleet) allowance(h *Holder, leisure time.Duration) int {
-	if h.Report.Bulk == 0 {
+	r := &h.Report
+	if r.Bulk == 0 {
 		return math.MaxInt32
 	}
-	return min(f.share(h, leisure), f.mostUncopied(h))
-}
-
-// mostUncopied is the positions of one generation that could be rebuilt in time for the five-second promise.
-func (f *Fleet) mostUncopied(h *Holder) int {
-	r := &h.Report
 	// One generation is rebuilt by one peer, however many there are.
 	dearest := f.rebuildCost(h)
 	if h.Stage == f.spec.Stages-1 { // a rebuild samples each token of the reply again, which prompts say nothing of
@@ -72,40 +67,8 @@ func (f *Fleet) mostUncopied(h *Holder) int {
 		// When a replica is lost, each heir may wait for the outputs of the one before. A new engine's first calls are small.
 		limit = max(limit/time.Duration(f.spec.Stages)-2*r.Call, 0)
 	}
-	return int(limit / dearest)
+	return min(f.share(h, leisure), int(limit/dearest))
 }
-
-// Exemption is the generations that need no standby, though they are longer than their holder's allowance.
-//
-// A holder whose whole state could be rebuilt within the budget copies only very long generations. If it copied all as soon
-// as it had a little more, that would slow it by a fifth at once, and so keep it over the budget.
-// Instead the share that it copies grows with its state, and is whole at twice the budget.
-type Exemption struct {
-	share  float64
-	length int // the most
-}
-
-// Exemption returns a holder's present one.
-func (f *Fleet) Exemption(h *Holder) Exemption {
-	if h.Report.Bulk == 0 {
-		return Exemption{}
-	}
-	return Exemption{share: 2 - f.budgetsHeld(h), length: min(f.veryLong(h), f.mostUncopied(h))}
-}
-
-// Covers reports whether a generation is exempt. Each has a lot of its own, which stays the same.
-func (e Exemption) Covers(generation uint64, length int) bool {
-	const goldenRatio = 0x9e3779b97f4a7c15 // spreads consecutive numbers evenly
-	return length <= e.length && float64(generation*goldenRatio)/(1<<64) < e.share
-}
-
-// budgetsHeld is the time to rebuild all of a holder's state, as a multiple of what its peers could do within the budget.
-func (f *Fleet) budgetsHeld(h *Holder) float64 {
-	return f.heldPositions(h) * float64(f.rebuildCost(h)) / (2 * float64(budget) * f.spread(h, 4*maxPartners))
-}
-
-// veryLong is the length from which a generation needs a standby, however little else its holder has.
-func (f *Fleet) veryLong(h *Holder) int { return int(max(2*budget, h.Report.Call) / f.rebuildCost(h)) }
 
 // share is a generation's part of the positions that a holder's peers could rebuild within the budget.
 func (f *Fleet) share(h *Holder, leisure time.Duration) int {
@@ -113,8 +76,9 @@ func (f *Fleet) share(h *Holder, leisure time.Duration) int {
 	within := func(limit time.Duration) float64 {
 		return float64(limit) * f.spread(h, maxPartners) / float64(max(Live(h), 1)) / float64(rebuild)
 	}
-	if f.budgetsHeld(h) <= 1 {
-		return f.veryLong(h)
+	// If the holder's whole state could be rebuilt within the budget, only a very long generation needs a copy.
+	if f.heldPositions(h)*float64(rebuild) <= 2*float64(budget)*f.spread(h, 4*maxPartners) {
+		return int(max(2*budget, r.Call) / rebuild)
 	}
 	// However few positions it has, a rebuild takes a call.
 	positions := max(within(max(budget/2, r.Call)), min(within(dearBudget), f.worthCopying(h, leisure)))

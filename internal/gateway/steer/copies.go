@@ -236,9 +236,7 @@ func (s *Gateway) wantsStandby(g *owner.Generation, h *health.Holder) bool {
 	if isBatch(g) {
 		return false
 	}
-	l := listingOf(peerOf(h))
-	exempt := s.config.Standby == placement.ByBudget && l.exemption.Covers(g.ID(), g.Length())
-	return s.config.Standby.Wants(g.Length(), l.allowance) && !exempt || s.relapsed(planOf(g), h.Stage)
+	return s.config.Standby.Wants(g.Length(), listingOf(peerOf(h)).allowance) || s.relapsed(planOf(g), h.Stage)
 }
 
 // protect gives a stage the copies that it lacks, and has them loaded if the store would be too slow.

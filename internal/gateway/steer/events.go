@@ -30,7 +30,7 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 		l.noteCall(m.Running, now)
 		s.fleet.Heard(&l.Holder)
 		s.fleet.ShareCost(&l.Holder)
-		l.allowance, l.exemption = s.fleet.Allowance(&l.Holder), s.fleet.Exemption(&l.Holder)
+		l.allowance = s.fleet.Allowance(&l.Holder)
 		if l.Verdict != before {
 			s.fleet.Changed()
 			s.tickBy(s.tickedAt+lateTickEvery, now)

@@ -36,7 +36,7 @@ func (s *Gateway) standbyHasRoom(p *place) bool {
 		return false
 	}
 	h := holderOf(p.spare().Peer())
-	return h.Verdict == health.Serving && !s.blocked(p, h) && placement.HasRoom(h, s.need(p).Bytes)
+	return h.Verdict == health.Serving && placement.HasRoom(h, s.need(p).Bytes)
 }
 
 // findsRoom reports whether a stage should move for want of memory. One that has state goes only to a copy of it.

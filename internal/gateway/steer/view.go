@@ -44,7 +44,6 @@ type listing struct {
 	unusedSince  clock.Time // see foreignTime
 	conduct      conduct
 	allowance    int // see placement.Fleet.Allowance
-	exemption    placement.Exemption
 	advisedAt    clock.Time
 	revoked      bool // on health's advice
 	listedAt     clock.Time

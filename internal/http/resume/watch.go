@@ -2,8 +2,11 @@ package resume
 
 import (
 	"context"
+	"os"
 	"slices"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +30,9 @@ type watch struct {
 	ctx    context.Context
 	stop   context.CancelFunc
 
+	turns  chan struct{}
+	moving atomic.Int32 // see [maxMoving]
+
 	mu         sync.Mutex
 	gateways   []*gateway
 	clock      time.Duration
@@ -37,8 +43,11 @@ type watch struct {
 	turnedAway map[class]*turnedAway
 }
 
+var mode, _ = strconv.Atoi(os.Getenv("X_MODE"))
+
 func startWatch(config Config, targets []target) *watch {
 	w := &watch{config: config, freeze: max(leastFreeze, config.Silence/7), recovered: make(chan struct{}), retries: maxRetries}
+	w.turns = make(chan struct{}, maxResuming)
 	w.turnedAway = map[class]*turnedAway{}
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	w.mu.Lock()
@@ -72,6 +81,7 @@ func (w *watch) look() {
 	defer w.mu.Unlock()
 	w.clock += tick
 	w.forgetRefusals()
+	w.noteLags()
 	answering := map[string]bool{} // by model
 	for _, g := range w.gateways {
 		g.quiet += tick
@@ -92,12 +102,18 @@ func (w *watch) look() {
 		for c := range g.connections {
 			spoke = c.countSilence() || spoke
 		}
-		g.flow.note(spoke)
+		if w.clock%(4*tick) == 0 {
+			w.config.Logger.Debug("lag", "g", g.String(), "lag", g.lag.Milliseconds(), "n", len(g.connections), "ready", g.beat.Ready)
+		}
+		g.flow.note(spoke, w.hushTime())
 		for c := range g.connections {
 			if cause := w.verdict(c); cause != nil && c.ctx.Err() == nil {
 				g.carrier.retire()
 				c.hangUp(cause)
 			}
+		}
+		if mode&1 != 0 {
+			w.shed(g)
 		}
 	}
 	w.gateways = slices.DeleteFunc(w.gateways, func(g *gateway) bool {
@@ -138,7 +154,7 @@ func (w *watch) verdict(c *connection) error {
 	}
 	frozen := w.everHeard && c.gateway.state != pulseless && c.gateway.quiet > w.freeze
 	switch {
-	case c.gateway.othersAnswered >= leastFreeze && c.quiet >= w.hushTime() && w.isHushed(c.gateway):
+	case c.gateway.othersAnswered >= leastFreeze && mode&2 != 0 && c.quiet >= w.hushTime() && w.isHushed(c.gateway):
 		return errSilent
 	case !frozen && c.waitsInLine():
 	case c.gateway.othersAnswered >= leastFreeze && (c.quiet >= limit || frozen && c.quiet >= w.freeze):

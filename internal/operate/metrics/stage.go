@@ -30,9 +30,6 @@ func Stage(stage *baton.Stage, config baton.StageConfig, version string) http.Ha
 		s.add("stage_reserved_bytes", "What the state and logs of running generations are expected to grow to.", float64(stats.ReservedBytes))
 		s.add("stage_disk_bytes", "Stored state on the disk.", float64(stats.DiskBytes))
 		s.add("stage_kept_bytes", "The state of finished turns, in memory or on the disk.", float64(stats.KeptBytes))
-		s.split("stage_uncopied_bytes", "The state of running generations that has no first copy, and of long ones that has no second.", "copy", map[string]uint64{
-			"first": uint64(stats.UncopiedBytes), "second": uint64(stats.SecondUncopiedBytes),
-		})
 		s.add("stage_failed_calls_total", "Calls of the engine that ended in an error or a panic.", float64(stats.FailedCalls))
 		s.add("stage_preemptions_total", "Times that a generation had to give up its memory for an older one.", float64(stats.Preemptions))
 		s.add("stage_held_bytes", "The state, logs, kept results and stored chunks that are in memory.", float64(stats.HeldBytes))

@@ -32,7 +32,7 @@ func (h *Holder) watchOwners(passed time.Duration, now clock.Time) {
 			h.config.Logger.Warn("a gateway is silent; freeing its state", "gateway", o.link.Peer().Name, "bindings", o.bindings)
 			h.setAbsent(o, true, now)
 			h.keepOnlyResults(o, now)
-			h.job.outlastedOwner, h.side.outlastedOwner = h.job.phase != jobUnused, h.side.phase != jobUnused
+			h.job.outlastedOwner = h.running
 		case !o.absent:
 		case o.link.Acknowledged(o.absentAt) && o.link.Unproven(now) < 0:
 			h.setAbsent(o, false, now)

@@ -131,7 +131,7 @@ func (h *Holder) lendUnused(bytes int64, now clock.Time) {
 // findsAfterJob reports whether a higher tier may claim some bytes that batch work has in the running job.
 // The engine can put nothing there before that job ends, and the batch work is evicted then.
 func (h *Holder) findsAfterJob(b *binding, bytes int64) bool {
-	if b.isBatch() || h.job.phase != jobRunning || h.memory.batch.claimed == 0 {
+	if b.isBatch() || !h.running || h.memory.batch.claimed == 0 {
 		return false
 	}
 	for _, other := range h.job.bindings {

@@ -68,7 +68,7 @@ func (h *Holder) Begin(job *Job, now clock.Time) {
 			h.withdrawStep(i, now)
 		}
 	}
-	h.countSteps(job, now)
+	h.countSteps(now)
 }
 
 // rebuilds reports whether a binding's next position has been delivered before, and so needs no permit.
@@ -91,9 +91,9 @@ func (h *Holder) withdrawStep(i int, now clock.Time) {
 	h.finishRetiring(b, now)
 }
 
-func (h *Holder) countSteps(job *Job, now clock.Time) {
-	for i, b := range job.bindings {
-		step, kind, counter := &job.steps[i], record.Stepped, &h.stats.Steps
+func (h *Holder) countSteps(now clock.Time) {
+	for i, b := range h.job.bindings {
+		step, kind, counter := &h.job.steps[i], record.Stepped, &h.stats.Steps
 		if b.rebuilds() {
 			kind, counter = record.Rebuilt, &h.stats.Rebuilt
 		}

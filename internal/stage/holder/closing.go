@@ -30,8 +30,8 @@ func (h *Holder) closeState(b *binding) {
 }
 
 // addCloses gives a filled job its share of them, and all whose memory has been claimed again.
-func (h *Holder) addCloses(job *Job) {
-	u := &h.unclosed
+func (h *Holder) addCloses() {
+	job, u := &h.job, &h.unclosed
 	if len(u.states) == 0 {
 		return
 	}

@@ -94,7 +94,7 @@ func (h *Holder) measureCPU(now clock.Time) {
 	wasShort := m.reading().Short()
 	crowded := h.crowded(now)
 	total, busy := h.config.CPUTimes(), h.stats.Busy
-	if h.job.phase == jobRunning {
+	if h.running {
 		busy += max(now-h.job.startedAt, 0)
 	}
 	m.sampleEngine(total, busy)

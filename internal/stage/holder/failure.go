@@ -140,10 +140,11 @@ func (*canaryStep) finish(h *Holder, err error, now clock.Time) {
 	}
 }
 
-// watchJob tells owners of a long call, and stops the holder if it is past hope. Until then its
+// watchEngine tells owners of a long call, and stops the holder if it is past hope. Until then its
 // bindings stay here, or their steps would run twice. Time that the process was frozen does not count.
-func (h *Holder) watchJob(job *Job, now clock.Time) {
-	if job.phase != jobRunning || h.engine.failure != nil {
+func (h *Holder) watchEngine(now clock.Time) {
+	job := &h.job
+	if !h.running || h.engine.failure != nil {
 		return
 	}
 	if job.returned.Swap(false) {
@@ -152,24 +153,24 @@ func (h *Holder) watchJob(job *Job, now clock.Time) {
 	if gap := now - max(h.tickedAt, job.startedAt); gap > 2*watchEvery {
 		job.startedAt, job.returnedAt, job.untimed = job.startedAt+gap, job.returnedAt+gap, true
 	}
-	hung := now-max(job.startedAt, job.returnedAt) > h.longestJob(job)
+	hung := now-max(job.startedAt, job.returnedAt) > h.longestJob()
 	switch took := now - job.startedAt; {
 	case hung && job.Vetting():
 		h.engine.fail(fmt.Errorf("%w: %w", ErrBroken, ErrStuck))
-		h.announceEnd(job)
+		h.announceEnd()
 	case hung:
-		h.engine.fail(fmt.Errorf("%w of over %v", ErrStuck, h.longestJob(job)))
-		h.announceEnd(job)
+		h.engine.fail(fmt.Errorf("%w of over %v", ErrStuck, h.longestJob()))
+		h.announceEnd()
 	case took >= wire.LongCall:
-		h.announce(job, wire.Trusted)
+		h.announce(wire.Trusted)
 	case job.watched: // again, for a resume that has taken a binding over
-		h.announce(job, wire.Announced)
+		h.announce(wire.Announced)
 	}
 }
 
-func (h *Holder) longestJob(job *Job) time.Duration {
+func (h *Holder) longestJob() time.Duration {
 	longest := cmp.Or(h.config.Spec.LongestCall, model.MaxCall)
-	if job.vetting != nil {
+	if h.job.vetting != nil {
 		return min(2*longest, model.MaxCall)
 	}
 	return longest
@@ -177,8 +178,7 @@ func (h *Holder) longestJob(job *Job) time.Duration {
 
 // overdue reports whether the engine's call has lasted much longer than it should.
 func (h *Holder) overdue(now clock.Time) bool {
-	job := h.longestRunning()
-	return job != nil && now-job.startedAt > wire.LongCall+job.expected
+	return h.running && now-h.job.startedAt > wire.LongCall+h.job.expected
 }
 
 // suspectIn reports whether a transfer from some position on is to be announced.
@@ -187,8 +187,8 @@ func (b *binding) suspectIn(position int) bool {
 }
 
 // announce tells owners that the job runs their transfers, and their steps of at least some level.
-func (h *Holder) announce(job *Job, least wire.Level) {
-	job.announced = true
+func (h *Holder) announce(least wire.Level) {
+	job := &h.job
 	named := func(i int) bool { return job.bindings[i].isolation.At(job.steps[i].Position) >= least }
 	count := len(job.transfers)
 	for i := range job.bindings {
@@ -207,18 +207,17 @@ func (h *Holder) announce(job *Job, least wire.Level) {
 }
 
 // announceEnd tells owners how the job has ended. Of an engine that was killed, it knows no more than they do.
-func (h *Holder) announceEnd(job *Job) {
+func (h *Holder) announceEnd() {
 	switch failure := h.engine.failure; {
-	case failure == nil && !job.announced: // what owners have been told of its bindings is about the other job
 	case failure == nil || errors.Is(failure, ErrBroken):
-		for _, b := range job.bindings {
+		for _, b := range h.job.bindings {
 			h.tellCall(b, wire.InCall{})
 		}
-		for i := range job.transfers {
-			h.tellCall(job.transfers[i].binding(), wire.InCall{})
+		for i := range h.job.transfers {
+			h.tellCall(h.job.transfers[i].binding(), wire.InCall{})
 		}
 	case errors.Is(failure, model.ErrEngineCrashed) || errors.Is(failure, ErrStuck):
-		h.announce(job, wire.Trusted)
+		h.announce(wire.Trusted)
 		h.tellOwners(&wire.Crashed{}, nil)
 	}
 }

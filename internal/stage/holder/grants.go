@@ -6,20 +6,15 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/pace"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/wire"
 )
 
 // This file bounds the copies on their way to a holder. They travel between peers of one stage, and
-// so never share a connection with tokens. Each link has a window, which opens again only when
-// the receiver's scheduler says so. The window is small until the link has earned more: see pace.Window.
-
-// crowdedShare is how much of the time a process waits for a core, if its copies would take one from other work.
-const crowdedShare = 0.25
+// so never share a connection with tokens. Each link has a small window, which opens again only when
+// the receiver's scheduler says so.
 
 // copyWindow is the bytes of copies that a link has carried, and that have not been granted again.
 type copyWindow struct {
 	sent, received int
-	earned         pace.Window
 	waiting        []Export // for the link to take more
 }
 
@@ -33,37 +28,15 @@ func (h *Holder) windowOf(s *link.Session) *copyWindow {
 // halfWindow is the bytes that are granted at once.
 func (h *Holder) halfWindow() int { return max(h.config.Window/4, 1) }
 
-// windowBytes is how much of copies may be on its way over a link.
-func (h *Holder) windowBytes(s *link.Session) int {
-	return max(2*h.halfWindow(), min(h.windowOf(s).earned.Bytes(s.Quickest(), h.tickedAt), int(h.buffers()/2)))
-}
-
-// grantBytes is the most in one grant. After a larger one the rate would keep the sender waiting for long.
-func (h *Holder) grantBytes() int {
-	return h.scaled(2*h.halfWindow(), h.scheduler.CopyRate().BytesIn(pace.Span(0)))
-}
-
-// scaled returns a size that is wanted, or some least one. A Config.Window below the default makes all sizes smaller.
-func (h *Holder) scaled(least, wanted int) int {
-	return max(least, int(int64(wanted)*int64(min(h.config.Window, DefaultWindow))/DefaultWindow))
-}
-
 // mayCopy reports whether a link's window is open. One piece may then overrun it.
 func (h *Holder) mayCopy(s *link.Session) bool {
-	return h.windowOf(s).sent < h.windowBytes(s)
+	return h.windowOf(s).sent < 2*h.halfWindow()
 }
 
-// timeTrip tells the rate of a link's latest round trip. One rate serves both ways, so the end with more to lose counts.
-func (h *Holder) timeTrip(s *link.Session, peerExposed time.Duration, now clock.Time) {
-	trip := pace.Trip{Quickest: s.Quickest(), Queueing: s.Queueing(), Exposed: max(peerExposed, h.reports.exposed)}
-	trip.Crowded = h.cpu.samples[0].Waited > crowdedShare
-	h.scheduler.CopyRate().Observe(trip, now)
-}
-
-// received counts a copy, wanted or not, and offers a grant once half of the smallest window is used.
+// received counts a copy, wanted or not, and offers a grant once half of the window is used.
 func (h *Holder) received(s *link.Session, bytes int, exposed time.Duration, now clock.Time) {
 	w, half := h.windowOf(s), h.halfWindow()
-	h.timeTrip(s, exposed, now)
+	h.scheduler.Queued(s.Queueing(), max(exposed, h.reports.exposed), now) // one rate serves both ways
 	if w.received < half && w.received+bytes >= half {
 		h.scheduler.QueueGrant(s, now)
 	}
@@ -78,20 +51,13 @@ func (h *Holder) receivedChunk(s *link.Session, bytes int, awaited bool, now clo
 	}
 	w := h.windowOf(s)
 	if w.received += bytes; w.received >= h.halfWindow() {
-		h.sendGrant(s, w.received)
+		h.Grant(s)
 	}
 }
 
-func (h *Holder) sendGrant(s *link.Session, bytes int) {
-	h.windowOf(s).received -= bytes
-	h.coder.Send(s, &wire.Grant{Bytes: bytes})
-}
-
 func (h *Holder) takeGrant(s *link.Session, bytes int, now clock.Time) {
-	h.timeTrip(s, 0, now)
-	w := h.windowOf(s)
-	w.sent -= bytes
-	w.earned.Confirm(bytes, s.Quickest(), now)
+	h.scheduler.Queued(s.Queueing(), h.reports.exposed, now)
+	h.windowOf(s).sent -= bytes
 	h.offerCopiesOn(s)
 }
 

@@ -39,8 +39,6 @@ type Config struct {
 	Spec   model.Spec
 	Stage  int
 	Limits model.Limits
-	// Overlaps is as in model.Overlapping.
-	Overlaps bool
 	// WarmUpPace and WarmUpCall are as in wire.Report.
 	WarmUpPace, WarmUpCall time.Duration
 	// Sample is nil if the engine gets no made-up input, and so is not checked.
@@ -74,9 +72,6 @@ type Stats struct {
 	HeldBytes, DiskBytes int64
 	// KeptBytes is the finished turns, wherever they are.
 	KeptBytes int64
-	// UncopiedBytes is the state of running generations that no standby has been sent. SecondUncopiedBytes is
-	// what no second one has, of the generations that would take over MaxExposed to rebuild.
-	UncopiedBytes, SecondUncopiedBytes int64
 	// Steps, Rebuilt, Copied, Reused and Fenced count positions.
 	Steps, Rebuilt, Copied, Reused, Fenced uint64
 	Batches, Declined, Diverged            uint64
@@ -109,16 +104,17 @@ type Holder struct {
 	// Likewise for wire.SumsTokens.
 	sumsTokens, sourceSumsTokens bool
 
-	owners     []*owner
-	roomClaims []*roomClaim // the oldest first
-	warnings   []relayedWarning
-	bindings   []*binding
-	byID       ids.Map[binding]
-	early      []*feed    // subscriptions that came before their source's Bind
-	fetching   []*binding // waiting for the store
-	congested  flow.Waiting[*binding]
-	refilling  []*binding // whose readers need forgotten outputs
-	refills    uint64     // how many there have been
+	owners      []*owner
+	roomClaims  []*roomClaim // the oldest first
+	warnings    []relayedWarning
+	bindings    []*binding
+	completions completions
+	byID        ids.Map[binding]
+	early       []*feed    // subscriptions that came before their source's Bind
+	fetching    []*binding // waiting for the store
+	congested   flow.Waiting[*binding]
+	refilling   []*binding // whose readers need forgotten outputs
+	refills     uint64     // how many there have been
 
 	owingNotes []*binding // to their resumes
 	savedNotes savedNotes
@@ -133,7 +129,8 @@ type Holder struct {
 
 	scheduler Scheduler
 	costs     Costs
-	job, side Job  // see side.go
+	job       Job
+	running   bool
 	unflushed bool // Next has sent messages
 	unclosed  unclosed
 
@@ -209,7 +206,6 @@ func (h *Holder) Stats() Stats {
 	load := h.scheduler.Report(true, h.tickedAt)
 	stats.Backlog, stats.Lag, stats.Waiting = load.Backlog, load.Lag, len(h.memory.waiting)
 	stats.HeldBytes, stats.DiskBytes, stats.KeptBytes = h.store.Memory(), h.store.OnDisk(), h.store.Kept()
-	stats.UncopiedBytes, stats.SecondUncopiedBytes = h.uncopiedBytes()
 	for _, list := range [][]remnant{h.remnants.cut, h.remnants.finished} {
 		for _, r := range list {
 			stats.HeldBytes += r.claimed
@@ -346,8 +342,7 @@ func (h *Holder) Closed(s *link.Session, why link.Reason, now clock.Time) {
 // Tick does what has come due. Call it after every event, and at Deadline.
 func (h *Holder) Tick(now clock.Time) {
 	h.measureCPU(now)
-	h.watchJob(&h.job, now)
-	h.watchJob(&h.side, now)
+	h.watchEngine(now)
 	h.tickedAt = now
 	h.releaseDue(now)
 	h.congested.Retry(h.pump, (*binding).sent)
@@ -383,7 +378,7 @@ const checkEvery = 40 * time.Millisecond
 // Deadline is the latest time for the next Tick.
 func (h *Holder) Deadline() clock.Time {
 	deadline := min(h.delays.deadline(), h.reports.next, h.canaryAt(), h.checkDueAt(), h.store.Deadline(), h.scheduler.Deadline(h.tickedAt))
-	if h.longestRunning() != nil || len(h.cache.retired)+h.Remnants()+len(h.cache.heldUp)+len(h.fetching)+len(h.memory.waiting)+len(h.unheard)+len(h.cacheMove.received) > 0 || h.cacheMove.pending() {
+	if h.running || len(h.cache.retired)+h.Remnants()+len(h.cache.heldUp)+len(h.fetching)+len(h.memory.waiting)+len(h.unheard)+len(h.cacheMove.received) > 0 || h.cacheMove.pending() {
 		deadline = min(deadline, h.tickedAt+watchEvery)
 	}
 	return min(deadline, h.cache.idle.deadline(h.tickedAt))

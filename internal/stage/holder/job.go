@@ -2,7 +2,6 @@ package holder
 
 import (
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -37,9 +36,7 @@ type Job struct {
 	returned   atomic.Bool // from a Close or a NewState, since returnedAt
 	err        error       // of the steps, or of the canary
 
-	phase                  phase
-	took, vettingTook      time.Duration
-	announced              bool       // owners have been told of it
+	vettingTook            time.Duration
 	open                   bool       // verbs may add to it
 	preparing              bool       // see begin.go
 	positions, transferred int        // of steps, and of transfers
@@ -124,7 +121,7 @@ func (j *Job) space(size int) []byte {
 
 // HasWork reports whether Next may return a job.
 func (h *Holder) HasWork(now clock.Time) bool {
-	return h.mayRelease(&h.job) || h.mayBegin(&h.job) && (len(h.unclosed.states) > 0 || h.hasOwnCall() || h.mayFill(now))
+	return len(h.unclosed.states) > 0 || h.hasOwnCall() || h.mayFill(now)
 }
 
 func (h *Holder) mayFill(now clock.Time) bool {
@@ -143,14 +140,8 @@ func (h *Holder) leaseOutlastsCall(now clock.Time) bool {
 // permits were checked at now. It must be handed to Finish before the next call. If tick is set, Next has
 // been an event like any other, whose messages must go out before the job is prepared.
 func (h *Holder) Next(now clock.Time) (job *Job, tick bool) {
-	if h.mayBegin(&h.job) {
-		h.fill(&h.job, now)
-	}
-	return h.launch(&h.job, now)
-}
-
-func (h *Holder) fill(job *Job, now clock.Time) {
-	job.startedAt, job.expected = now, max(h.costs.Run.Of(0), 1)
+	job = &h.job
+	job.startedAt, job.stateBytes, job.expected = now, h.config.Spec.StateBytes, max(h.costs.Run.Of(0), 1)
 	job.canary = h.nextOwnCall(now)
 	for job.Empty() && job.canary == nil && h.mayFill(now) {
 		job.open = true
@@ -160,50 +151,43 @@ func (h *Holder) fill(job *Job, now clock.Time) {
 	if job.level == wire.Vetted {
 		job.vetting = h.newCanary()
 	}
-	h.addCloses(job)
-	if !job.Empty() || len(job.closing) > 0 || job.canary != nil {
-		job.phase = jobHeld
+	if job.watched { // the call may end the process
+		h.announce(wire.Announced)
+		h.unflushed = true
 	}
-}
-
-// launch hands a job that is filled to its driver, unless it has to wait for the engine.
-func (h *Holder) launch(job *Job, now clock.Time) (_ *Job, tick bool) {
+	h.addCloses()
 	h.store.StartReads(now)
-	if job.phase != jobHeld || job.watched && !h.mayRelease(job) {
-		tick, h.unflushed = h.unflushed, false
+	tick, h.unflushed = h.unflushed, false
+	if job.Empty() && len(job.closing) == 0 && job.canary == nil {
 		return nil, tick
 	}
-	job.phase, job.startedAt, job.stateBytes = jobRunning, now, h.config.Spec.StateBytes
-	job.Long = job.expected == 0 || job.expected > longJob
-	if job.watched { // the call may end the process
-		h.announce(job, wire.Announced)
-	}
-	tick, h.unflushed = h.unflushed || job.watched, false
+	h.running, job.Long = true, job.expected == 0 || job.expected > longJob
 	if job.preparing = tick || job.needsPreparing(); !job.preparing {
-		h.countSteps(job, now)
+		h.countSteps(now)
 	}
 	return job, tick
 }
 
-// failed reports whether some call of the engine has, in a job that has returned.
-func (j *Job) failed() bool {
-	return j.err != nil || slices.ContainsFunc(j.transfers, func(t transfer) bool { return t.err != nil })
-}
-
-func (h *Holder) finishJob(job *Job, tellScheduler finisher, now clock.Time) {
+// Finish takes the results of the job that Next returned.
+func (h *Holder) Finish(job *Job, now clock.Time) {
+	took := now - job.startedAt
+	h.running = false
+	h.stats.Busy += took
 	if job.canary != nil {
 		job.canary.finish(h, job.err, now)
 	}
 	if len(job.steps) > 0 {
 		h.finishSteps(job, now)
 	}
+	failed := job.err != nil
 	for i := range job.transfers {
+		failed = failed || job.transfers[i].err != nil
 		h.finishTransfer(&job.transfers[i], now)
 	}
-	h.announceEnd(job)
+	h.announceEnd()
 	h.freeUnattended(job, now)
 	h.evictBatch(0, now)
-	tellScheduler(job.took-job.vettingTook, job.failed() || job.untimed, now)
+	h.scheduler.Finished(took-job.vettingTook, failed || job.untimed, now)
 	clear(job.closing)
 	clear(job.transfers)
 	clear(job.steps)

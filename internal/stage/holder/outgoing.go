@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
-	"time"
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -12,12 +11,6 @@ import (
 
 // This file sends what has been exported for a standby. An export gets the engine only between two calls, so it
 // may have to be large. A link should get little at a time, so the export goes out in pieces, beside the next calls.
-
-// A fast rate gets larger pieces, one in each pieceInterval. Beyond cachedBytes they would leave the processor's cache between two copies.
-const (
-	pieceInterval = time.Millisecond
-	cachedBytes   = 500 << 10
-)
 
 // outgoing is the exports that are not wholly sent, the oldest first.
 type outgoing struct {
@@ -37,10 +30,9 @@ func (h *Holder) exportSize(positions int) int {
 // PieceSize is the most positions of a copy in one message.
 func (h *Holder) PieceSize() int { return max(h.PieceBytes(h.costs.Export)/h.copyBytes, 1) }
 
-// PieceBytes is the size of a transfer that outweighs its fixed cost, and that of its message and its grant.
+// PieceBytes is the size of a transfer that outweighs its fixed cost.
 func (h *Holder) PieceBytes(cost Cost) int {
-	atRate := h.scaled(h.config.Window/8, min(h.scheduler.CopyRate().BytesIn(pieceInterval), cachedBytes))
-	return max(atRate, min(int(cost.Of(0)/ByteTime), MaxTransferBytes))
+	return max(h.config.Window/8, min(int(cost.Of(0)/ByteTime), MaxTransferBytes))
 }
 
 // lend gives a transfer a buffer that outlasts its job.

@@ -137,7 +137,7 @@ func (h *Holder) makeWay(b *binding, bytes int64, now clock.Time) bool {
 		return true // chunks that take the room are on their way out
 	}
 	suffices := h.runningFit() && h.free()+h.standbyBytes(now) >= bytes
-	if h.dropStandbys(b, bytes, suffices || !h.diskWorks(now), now) || h.job.pinsDropped() || h.side.pinsDropped() {
+	if h.dropStandbys(b, bytes, suffices || !h.diskWorks(now), now) || h.job.pinsDropped() {
 		return true
 	}
 	lacking := shortfall{seniority: b.seniority(), bytes: bytes - h.free() - h.ownChunkBytes(b), waited: b.waited(now)}

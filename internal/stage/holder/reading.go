@@ -3,7 +3,6 @@ package holder
 import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/codec"
-	"fernhollow.example/baton/internal/base/pace"
 	"fernhollow.example/baton/internal/base/prefetch"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -42,12 +41,7 @@ func (h *Holder) window(b *binding) int {
 	if b.role == wire.Copying {
 		// Its source exports for about a quarter of a call at a time. A holder of standbys alone has made no call yet.
 		exports := max(h.costs.Run.Of(0), h.config.WarmUpCall) / ByteTime
-		bytes := max(4*h.config.Window, min(int(exports), int(h.buffers())))
-		if b.in.Link != nil { // credit is given by halves
-			onTheirWay := h.scheduler.CopyRate().BytesIn(pace.Span(b.in.Link.Quickest()))
-			bytes = h.scaled(bytes, min(2*onTheirWay, int(h.buffers())))
-		}
-		return max(bytes/h.copyBytes, 4)
+		return max(max(4*h.config.Window, min(int(exports), int(h.buffers())))/h.copyBytes, 4)
 	}
 	window := h.leastWindow()
 	if twoCalls := 2 * h.sliceSize(); twoCalls > window { // the next arrives while one runs

@@ -150,10 +150,9 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Halting, report.Lapsing = h.halting, h.links.NearlyLapsed(now)
 	report.Extras, report.Longest = r.extras.Weight(h.config.Spec, h.config.Stage), r.longest
 	report.CPU, report.Owners = h.cpu.reading(), h.workingOwners()
-	job := h.longestRunning()
-	if job != nil {
-		report.Running, report.Expected = max(now-job.startedAt, 0), job.expected
-		if job.level >= wire.Apart { // a new engine has no estimate, and the patience that this earns is not for a suspect
+	if h.running {
+		report.Running, report.Expected = max(now-h.job.startedAt, 0), h.job.expected
+		if h.job.level >= wire.Apart { // a new engine has no estimate, and the patience that this earns is not for a suspect
 			report.Expected = max(report.Expected, 1)
 		}
 	}
@@ -162,7 +161,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	if o.live > 0 {
 		o.link.WillSend(now + o.reportEvery)
 	}
-	if o.bindings > 0 || len(h.bindings) > 0 || report.Results > 0 || h.draining && h.Remnants() > 0 || job != nil || len(h.unheard) > 0 {
+	if o.bindings > 0 || len(h.bindings) > 0 || report.Results > 0 || h.draining && h.Remnants() > 0 || h.running || len(h.unheard) > 0 {
 		h.reportBy(o, now+h.reportInterval(o))
 	} else {
 		r.idleAreDue = false

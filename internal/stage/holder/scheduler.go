@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/endpoint/link"
-	"fernhollow.example/baton/internal/base/pace"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -29,10 +28,6 @@ type Scheduler interface {
 	Fill(now clock.Time) (expected time.Duration)
 	// Finished ends every job, after the work that follows from it has been offered. With failed, its time says nothing of its cost.
 	Finished(took time.Duration, failed bool, now clock.Time)
-	// HasSideWork, FillSide and FinishedSide are the same for the side job, which takes only transfers.
-	HasSideWork(now clock.Time) bool
-	FillSide(now clock.Time) (expected time.Duration)
-	FinishedSide(took time.Duration, failed bool, now clock.Time)
 	Gauge
 }
 
@@ -41,8 +36,8 @@ type Gauge interface {
 	// Bound and Overloaded tell of a new binding, and of an owner that refuses requests.
 	Bound(b *Binding, now clock.Time)
 	Overloaded(now clock.Time)
-	// CopyRate returns the rate at which the scheduler lets copies go. The holder tells it of their round trips.
-	CopyRate() *pace.Rate
+	// Queued tells how long a round trip of a copy has queued, and the higher wire.Report.Exposed of its ends.
+	Queued(delay, exposed time.Duration, now clock.Time)
 	// Report returns a report with only its costs and its load. It looks at every binding if fresh is set.
 	Report(fresh bool, now clock.Time) wire.Report
 }

@@ -56,21 +56,20 @@ func lastInSum(bytes []byte) uint32 {
 
 // addTransfer gives a transfer its buffer, pins its bindings and adds it to the job.
 func (h *Holder) addTransfer(t transfer) []byte {
-	job := h.filling()
 	if t.feed != nil && t.count > h.PieceSize() {
 		h.outgoing.lend(&t, t.count*h.copyBytes)
 	} else {
-		t.bytes = job.space(t.count * h.copyBytes)
+		t.bytes = h.job.space(t.count * h.copyBytes)
 	}
-	job.transferred += t.count
+	h.job.transferred += t.count
 	b := t.binding()
 	b.pins++
 	if t.from != nil && t.to != nil {
 		t.to.pins++
 	}
 	// An owner knows of the copies that it has asked for. Of the others it must be told.
-	job.watched = job.watched || b.unloading || t.from != nil && t.feed == nil && b.owner != nil || b.suspectIn(t.start)
-	job.transfers = append(job.transfers, t)
+	h.job.watched = h.job.watched || b.unloading || t.from != nil && t.feed == nil && b.owner != nil || b.suspectIn(t.start)
+	h.job.transfers = append(h.job.transfers, t)
 	return t.bytes
 }
 

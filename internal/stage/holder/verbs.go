@@ -9,7 +9,7 @@ import (
 // This file is all that a scheduler can do. Each verb checks its own conditions, and adds nothing if
 // they do not hold. So a wrong call may cost time, and cannot make a step run twice or a token wrong.
 //
-// A job is open only during Fill or FillSide, under a live lease. The verbs that add to it go by the time at
+// A job is open only during Fill, under a live lease. The verbs that add to it go by the time at
 // which it was opened, and return how many positions they have added.
 
 // MaxTransferBytes is the most state in one message.
@@ -23,7 +23,7 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 	most = min(most, limits.Positions-job.positions)
 	level := b.isolation.At(b.log.Len())
 	alone := level >= wire.Alone
-	if work <= Import || !job.open || most < 1 || len(job.steps) >= limits.Steps || alone && !job.Empty() {
+	if work <= Import || most < 1 || len(job.steps) >= limits.Steps || alone && !job.Empty() {
 		h.Requeue(b)
 		return 0
 	}
@@ -53,46 +53,40 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 
 // AddImport adds about some positions to the job, of those that a binding has in the store.
 func (h *Holder) AddImport(b *Binding, most int) int {
-	job := h.filling()
-	before := job.transferred
+	before := h.job.transferred
 	if h.take(b, Import) {
-		h.startImport(b, h.transferSize(most), job.startedAt)
+		h.startImport(b, h.transferSize(most), h.job.startedAt)
 	}
-	return job.transferred - before
+	return h.job.transferred - before
 }
 
 // AddExport adds up to some positions of an export to the job. Those of a dropped binding have ended.
 func (h *Holder) AddExport(e Export, most int) int {
-	job := h.filling()
-	b, before := e.from, job.transferred
+	b, before := e.from, h.job.transferred
 	switch {
-	case !job.open:
+	case !h.job.open:
 	case e.feed != nil && !e.feed.exporting:
 		h.startCopy(b, e.feed, h.exportSize(h.transferSize(most)))
 	case e.feed == nil && b.saving != nil && !b.saving.running && b.saving.next < b.saving.end:
-		h.startSave(b, h.transferSize(most), job.startedAt)
+		h.startSave(b, h.transferSize(most), h.job.startedAt)
 	}
-	return job.transferred - before
+	return h.job.transferred - before
 }
 
 // Grant opens a link's window again, and returns by how many bytes. It needs no open job.
-func (h *Holder) Grant(s *link.Session, now clock.Time) (bytes int) {
-	w := h.copyWindows[s]
-	if w == nil {
-		return 0
-	}
-	bytes = min(w.received, max(h.grantBytes(), h.PieceBytes(h.costs.Export)))
-	if h.sendGrant(s, bytes); w.received >= h.halfWindow() {
-		h.scheduler.QueueGrant(s, now)
+func (h *Holder) Grant(s *link.Session) (bytes int) {
+	if w := h.copyWindows[s]; w != nil {
+		bytes, w.received = w.received, 0
+		h.coder.Send(s, &wire.Grant{Bytes: bytes})
 	}
 	return bytes
 }
 
 // Requeue hands an offer back, so that the binding is offered again with the work that it has now.
 func (h *Holder) Requeue(b *Binding) {
-	if job := h.filling(); job.open && b.offered {
+	if h.job.open && b.offered {
 		b.queued, b.offered, b.putOff = false, false, false
-		h.schedule(b, job.startedAt)
+		h.schedule(b, h.job.startedAt)
 	}
 }
 
@@ -108,14 +102,13 @@ func (h *Holder) ReportSoon(now clock.Time) {
 // take ends a binding's offer, and reports whether some work of it may enter the job. A binding is not
 // offered again while it is in a job, or while it waits for something.
 func (h *Holder) take(b *binding, work Work) bool {
-	job := h.filling()
-	if !job.open || !b.offered || work != h.workOf(b) {
+	if !h.job.open || !b.offered || work != h.workOf(b) {
 		h.Requeue(b)
 		return false
 	}
 	b.offered, b.putOff = false, false
-	if b.needs() > b.room && !h.claim(b, b.needs(), job.startedAt) {
-		h.awaitMemory(b, job.startedAt)
+	if b.needs() > b.room && !h.claim(b, b.needs(), h.job.startedAt) {
+		h.awaitMemory(b, h.job.startedAt)
 		return false
 	}
 	return true

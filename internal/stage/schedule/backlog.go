@@ -57,6 +57,7 @@ func (s *scheduler) Report(fresh bool, now clock.Time) wire.Report {
 	l, run := &s.backlog, &s.run
 	if fresh {
 		s.weigh(max(now, l.weighedAt))
+		s.rate.Produced = float64(s.copyBytes) / max(s.sizes.bulk, 1).Seconds()
 	}
 	return wire.Report{
 		Costs: wire.Costs{

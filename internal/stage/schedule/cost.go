@@ -19,10 +19,9 @@ const (
 	// With no token to hold up, a call may have bulkShare times its fixed cost in positions, up to maxBulkTime.
 	bulkShare   = 4
 	maxBulkTime = 250 * time.Millisecond
-	// Each call may have maxGrowth times the positions of the largest so far. The first has firstSlice, or
-	// up to warmSlice if the warm-up has shown that they add no more than the call's fixed cost.
-	firstSlice, warmSlice = 4, 256
-	maxGrowth             = 8
+	// The first call has firstSlice positions, and each may have maxGrowth times the largest so far.
+	firstSlice = 4
+	maxGrowth  = 8
 
 	minBatch, maxBatch = 8, 128
 	// A batch of a model so cheap that waking the next stage costs as much may be larger. Beyond
@@ -51,7 +50,6 @@ type costModel struct {
 	// last and beforeLast are single calls, however long they took.
 	last, beforeLast sample
 	calls            int
-	firstSize        int // the positions that the first call may have, if more than firstSlice
 	holder.Cost
 }
 
@@ -109,21 +107,13 @@ func (c *costModel) most(positions int) time.Duration {
 // positionsIn is how many positions add some time to a call, as far as the calls so far can tell.
 func (c *costModel) positionsIn(d time.Duration) int {
 	if c.calls == 0 {
-		return max(firstSlice, c.firstSize)
+		return firstSlice
 	}
 	growth := float64(maxGrowth)
 	if !c.knowsSlope() && c.large.time > float64(maxBulkTime)/2 {
 		growth = 2.5 // all of that time may be for the positions
 	}
 	return int(max(min(float64(d)/c.Slope, math.Ceil(growth*c.large.positions), math.MaxInt32), 1))
-}
-
-// firstSize is how many positions the warm-up allows an engine's first call.
-func firstSize(c *holder.Config) int {
-	if c.WarmUpPace == 0 {
-		return 0
-	}
-	return min(int(c.WarmUpCall/c.WarmUpPace), warmSlice)
 }
 
 // sizes are what follows from the costs. They change with each call, and are read far more often.
@@ -141,16 +131,12 @@ type sizes struct {
 
 func (s *scheduler) resize() {
 	run, z := &s.run, &s.sizes
-	call := run.call()
-	if run.calls == 0 && run.firstSize > firstSlice { // an heir's first call is often a repair
-		call = s.holder.Config().WarmUpCall
-	}
-	z.bytes = minCallBytes + min(int(call/holder.ByteTime), int(s.holder.Memory()/callShare))
+	z.bytes = minCallBytes + min(int(run.call()/holder.ByteTime), int(s.holder.Memory()/callShare))
 	z.positions = max(z.bytes/s.stepBytes, 1)
 	bulkLimit := min(s.limits.Positions, z.positions)
 	z.slice = min(run.positionsIn(max(sliceTime, run.call()/4, min(run.call(), maxSliceTime))), bulkLimit)
 	z.bulkSlice = min(run.positionsIn(max(sliceTime, run.call(), min(bulkShare*run.call(), maxBulkTime))), bulkLimit)
-	z.mixed = call >= sliceTime
+	z.mixed = run.call() >= sliceTime
 	// A step delay stands for a device's fixed latency, so a model that has one gains nothing from
 	// a long call, and every token in it would wait for the last.
 	if s.spec.StepDelay == 0 {

@@ -34,11 +34,10 @@ const (
 )
 
 type scheduler struct {
-	holder   *holder.Holder
-	spec     model.Spec
-	limits   model.Limits // with no zeroes
-	stage    int
-	overlaps bool // see side.go
+	holder *holder.Holder
+	spec   model.Spec
+	limits model.Limits // with no zeroes
+	stage  int
 	// stepBytes and copyBytes are the size of a position in a call and in a transfer.
 	stepBytes, copyBytes int
 
@@ -50,7 +49,7 @@ type scheduler struct {
 	batch             batchLine
 	background
 
-	job, side   job
+	job         job
 	tokensLast  bool // other work has had no turn since tokensEnded
 	tokensEnded clock.Time
 	triedLast   bool // suspects had the last call that they waited for
@@ -84,8 +83,7 @@ type job struct {
 func New(h *holder.Holder) holder.Scheduler {
 	c := h.Config()
 	return &scheduler{
-		holder: h, spec: c.Spec, stage: c.Stage, limits: c.Limits, overlaps: c.Overlaps, lag: pace.Standing{Period: 250 * time.Millisecond},
-		run:       costModel{firstSize: firstSize(&c)},
+		holder: h, spec: c.Spec, stage: c.Stage, limits: c.Limits, lag: pace.Standing{Period: 250 * time.Millisecond},
 		stepBytes: max(c.Spec.InBytes(c.Stage), c.Spec.OutBytes(c.Stage)), copyBytes: wire.CopyBytes(c.Spec, c.Stage),
 	}
 }
@@ -137,7 +135,7 @@ func (s *scheduler) needsOwnJob(now clock.Time) bool {
 
 func (s *scheduler) Deadline(now clock.Time) clock.Time {
 	deadline := min(s.grantAt(), s.pieceAt(), s.unpauseAt())
-	for _, at := range [...]clock.Time{s.backgroundAt(), s.sideAt(), s.promptsAt(), s.batch.readyAt()} {
+	for _, at := range [...]clock.Time{s.backgroundAt(), s.promptsAt(), s.batch.readyAt()} {
 		if at > now {
 			deadline = min(at, deadline)
 		}
@@ -155,17 +153,17 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 	case s.tokens.Len() > 0 && s.tokensGoFirst(now):
 		s.fillTokens(now)
 	case s.hasAwaitedExports():
-		s.fillExports(&s.job, awaitedRank)
+		s.fillExports(awaitedRank)
 	case s.imports.Len() > 0 && !s.catchUpIsNext():
 		for s.imports.Len() > 0 && s.job.transferTime < max(sliceTime, s.run.call()) {
-			s.addImport(&s.job, s.imports.Pop(), false)
+			s.addImport(s.imports.Pop(), false)
 		}
 	case s.suspects.Len() > 0 && s.suspectGoesNext(now):
 		s.fillSuspects()
 	case s.rebuilds.Len() > 0 && !s.copyPassesRebuild(now):
 		s.fill(&s.rebuilds, holder.Rebuild, s.sizes.bulkSlice)
 	case s.backgroundGoesNext(now):
-		s.fillBackground(&s.job)
+		s.fillBackground(now)
 	case s.holder.LiveAboveBatch() <= s.prompts.Len(): // no token would be held up
 		s.fill(&s.prompts, holder.Prompt, s.sizes.bulkSlice)
 	default:
@@ -174,14 +172,10 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 	if steps, positions := s.holder.Job().Size(); steps > 0 {
 		return s.run.most(positions)
 	}
-	return s.expectedOfTransfers(&s.job)
-}
-
-func (s *scheduler) expectedOfTransfers(job *job) time.Duration {
-	if job.transferTime >= unknownTransfer {
+	if s.job.transferTime >= unknownTransfer {
 		return 0
 	}
-	return max(job.transferTime, s.run.call(), 1)
+	return max(s.job.transferTime, s.run.call(), 1)
 }
 
 func (s *scheduler) tokensGoFirst(now clock.Time) bool {

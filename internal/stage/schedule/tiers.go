@@ -118,7 +118,7 @@ func (s *scheduler) fillBatchPrompts(most int) {
 
 func (s *scheduler) addOffer(o offer, most int) {
 	if o.work == holder.Import {
-		s.countTransfer(&s.job, &s.load, s.holder.AddImport(o.binding, s.transferLimit(&s.load, true)))
+		s.countTransfer(&s.load, s.holder.AddImport(o.binding, s.transferLimit(&s.load, true)))
 	} else {
 		s.holder.AddSteps(o.binding, o.work, s.positionsLeft(most), s.sizes.mixed)
 	}

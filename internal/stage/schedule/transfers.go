@@ -48,9 +48,12 @@ type background struct {
 	loads   fifo.Queue[*holder.Binding] // imports that can wait
 	grants  fifo.Queue[grant]
 	rate    pace.Rate
+	unsaved int // the most positions that a save lacks, of those queued since the last export
 }
 
-func (g *background) CopyRate() *pace.Rate                       { return &g.rate }
+func (g *background) Queued(delay, exposed time.Duration, now clock.Time) {
+	g.rate.Observe(delay, exposed, now)
+}
 func (g *background) QueueGrant(s *link.Session, now clock.Time) { g.grants.Push(grant{s, now}) }
 func (g *background) hasAwaitedExports() bool                    { return g.exports[awaitedRank].Len() > 0 }
 
@@ -62,16 +65,8 @@ func (g *background) freeAt(lane pace.Lane, hasWork bool) clock.Time {
 	return g.rate.FreeAt(lane)
 }
 
-// backgroundAt is when the main job may next have a transfer that no stream waits for.
-func (s *scheduler) backgroundAt() clock.Time {
-	if s.overlaps {
-		return clock.Never
-	}
-	return s.pacedAt()
-}
-
-// pacedAt is when the rate allows the next such transfer.
-func (g *background) pacedAt() clock.Time {
+// backgroundAt is when the next transfer that no stream waits for may start.
+func (g *background) backgroundAt() clock.Time {
 	return min(g.freeAt(pace.Sending, g.ranks != 0), g.freeAt(pace.Loading, g.loads.Len() > 0))
 }
 
@@ -95,7 +90,7 @@ func (g *background) grantWait(now clock.Time) time.Duration {
 func (s *scheduler) Tick(now clock.Time) {
 	s.unpause(now)
 	for s.grantAt() <= now {
-		s.rate.Spend(pace.Receiving, s.holder.Grant(s.grants.Pop().link, now), 0, now)
+		s.rate.Spend(pace.Receiving, s.holder.Grant(s.grants.Pop().link), 0, now)
 	}
 	for s.pieceAt() <= now {
 		s.rate.Spend(pace.Sending, s.holder.SendPiece(now), 0, now)
@@ -107,6 +102,9 @@ func (s *scheduler) pieceAt() clock.Time {
 	return s.freeAt(pace.Sending, s.holder.HasPiece() && !s.isRepairing())
 }
 
+// bytesIn is what the rate allows in some time.
+func (s *scheduler) bytesIn(d time.Duration) int { return int(s.rate.BytesPerSecond() * d.Seconds()) }
+
 // QueueExport queues a save, or a copy whose standby has fallen far enough behind.
 func (s *scheduler) QueueExport(e holder.Export) {
 	v, piece := e.View(), s.transferLimit(&s.export, true)
@@ -116,9 +114,6 @@ func (s *scheduler) QueueExport(e holder.Export) {
 	if v.LacksPrompt && s.sizes.mixed { // the lag is what one call rebuilds, which is then much of a prompt
 		v.Lag = 0
 	}
-	if s.overlaps { // a lag saves only the engine's time for exports
-		v.Lag = min(v.Lag, piece)
-	}
 	if v.CatchUp { // so that what is left for the handover fits one export
 		v.Lag = min(v.Lag, piece/2)
 	}
@@ -126,6 +121,7 @@ func (s *scheduler) QueueExport(e holder.Export) {
 	case v.Awaited:
 		s.queueExport(e, awaitedRank)
 	case v.Link == nil:
+		s.unsaved = max(s.unsaved, v.Behind)
 		s.queueExport(e, saveRank)
 	case v.Behind <= v.Lag && v.CaughtUp:
 	case v.CatchUp && v.Behind <= piece:
@@ -180,29 +176,31 @@ func (s *scheduler) copyPassesRebuild(now clock.Time) bool {
 }
 
 // fillBackground serves the lane that has been free for longest.
-func (s *scheduler) fillBackground(job *job) {
-	if s.pacedAt() == s.freeAt(pace.Sending, s.ranks != 0) {
-		job.lane = pace.Sending
-		s.fillExports(job, saveRank)
+func (s *scheduler) fillBackground(now clock.Time) {
+	if s.backgroundAt() == s.freeAt(pace.Sending, s.ranks != 0) {
+		s.rate.Expose(time.Duration(s.unsaved)*s.sizes.bulk, now) // a long turn keeps its memory until it is saved
+		s.job.lane, s.unsaved = pace.Sending, 0
+		s.fillExports(saveRank)
 	} else {
-		job.lane = pace.Loading
-		for s.loads.Len() > 0 && s.takesTransfers(job) {
-			if b := s.loads.Pop(); b.View().PutOff {
-				s.addImport(job, b, true)
+		s.job.lane = pace.Loading
+		for s.loads.Len() > 0 && s.takesTransfers() {
+			b := s.loads.Pop()
+			if v := b.View(); v.PutOff {
+				s.rate.Expose(time.Duration((s.loads.Len()+1)*(v.LoadTo-v.Length))*s.load.position(), now)
+				s.addImport(b, true)
 			}
 		}
 	}
-	job.background = job.transfers > 0
+	s.job.background = s.job.transfers > 0
 }
 
-// takesTransfers reports whether a job has time for more. The main job gets the engine again only after a call.
-func (s *scheduler) takesTransfers(job *job) bool {
-	return job.transferTime < sliceTime/4 || job == &s.job && job.transferTime < s.run.call()/4
+func (s *scheduler) takesTransfers() bool {
+	return s.job.transferTime < max(sliceTime/4, s.run.call()/4)
 }
 
-// fillExports adds exports of at least some rank to a job.
-func (s *scheduler) fillExports(job *job, least uint8) {
-	for s.ranks>>least != 0 && s.takesTransfers(job) {
+// fillExports adds exports of at least some rank to the job.
+func (s *scheduler) fillExports(least uint8) {
+	for s.ranks>>least != 0 && s.takesTransfers() {
 		rank := uint8(bits.Len64(s.ranks) - 1)
 		e := s.exports[rank].Pop()
 		if s.exports[rank].Len() == 0 {
@@ -210,39 +208,39 @@ func (s *scheduler) fillExports(job *job, least uint8) {
 		}
 		if *e.Mark() == rank {
 			*e.Mark() = notQueued
-			s.addExport(job, e, rank < awaitedRank)
+			s.addExport(e, rank < awaitedRank)
 		}
 	}
 }
 
-func (s *scheduler) addExport(job *job, e holder.Export, paced bool) {
+func (s *scheduler) addExport(e holder.Export, paced bool) {
 	count := s.holder.AddExport(e, s.transferLimit(&s.export, paced))
-	s.countTransfer(job, &s.export, count)
+	s.countTransfer(&s.export, count)
 	if e.IsCopy() {
-		job.unsent += max(count-s.holder.PieceSize(), 0)
+		s.job.unsent += max(count-s.holder.PieceSize(), 0)
 	}
 }
 
-// addImport adds a binding's next import to a job, unless its urgency has changed since it was queued.
-func (s *scheduler) addImport(job *job, b *holder.Binding, putOff bool) {
+// addImport adds a binding's next import to the job, unless its urgency has changed since it was queued.
+func (s *scheduler) addImport(b *holder.Binding, putOff bool) {
 	v := b.View()
 	if s.canWait(&v) != putOff {
 		s.holder.Requeue(b)
 		return
 	}
 	count := s.holder.AddImport(b, s.transferLimit(&s.load, putOff))
-	s.countTransfer(job, &s.load, count)
-	job.rebuilds = job.rebuilds || count > 0 && !putOff
+	s.countTransfer(&s.load, count)
+	s.job.rebuilds = s.job.rebuilds || count > 0 && !putOff
 }
 
 // transferLimit is the most positions in one export or import.
 func (s *scheduler) transferLimit(cost *costModel, paced bool) int {
 	betweenCalls := 0
-	if beside := paced && s.overlaps; s.sizes.mixed && !beside { // otherwise the next chance comes soon
+	if s.sizes.mixed { // otherwise calls are short, and the next chance comes soon
 		betweenCalls = int(s.run.call() / 4 / holder.ByteTime)
 	}
 	if paced {
-		betweenCalls = min(betweenCalls, s.rate.BytesIn(exportCalls*s.run.call()))
+		betweenCalls = min(betweenCalls, s.bytesIn(exportCalls*s.run.call()))
 	}
 	most := max(s.holder.PieceBytes(cost.Cost), betweenCalls) / s.copyBytes
 	least := 2
@@ -272,7 +270,8 @@ func (s *scheduler) timeForPiece() time.Duration {
 	return min(max(time.Duration(s.run.recent.time)/2, pieceTime), maxSliceTime)
 }
 
-func (s *scheduler) countTransfer(job *job, cost *costModel, positions int) {
+func (s *scheduler) countTransfer(cost *costModel, positions int) {
+	job := &s.job
 	if positions == 0 {
 		return
 	}
@@ -291,11 +290,7 @@ func (s *scheduler) finishTransfers(job *job, took time.Duration, failed bool, n
 		job.transferCost.add(took/time.Duration(job.transfers), (job.transferred+job.transfers-1)/job.transfers)
 		s.shareCosts()
 	}
-	rest := took // so prompts get the engine in between
-	if s.overlaps {
-		rest = 0
-	}
 	if job.background {
-		s.rate.Spend(job.lane, (job.transferred-job.unsent)*s.copyBytes, rest, now)
+		s.rate.Spend(job.lane, (job.transferred-job.unsent)*s.copyBytes, took, now) // so prompts get the engine in between
 	}
 }

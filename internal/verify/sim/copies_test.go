@@ -43,13 +43,13 @@ func TestCopiesLeaveTheCableToTokens(t *testing.T) {
 // The sender always has more. Pausing at long queues would by itself keep this one near 20 ms.
 func TestPacedCopiesKeepACablesQueueShort(t *testing.T) {
 	const piece, runTime = 64 << 10, 10 * time.Second
-	line, rate := cable{bytesPerSecond: 40e6}, pace.Rate{}
+	line, rate := cable{bytesPerSecond: 40e6}, pace.Rate{Produced: 1e9}
 	var queued time.Duration
 	pieces := 0
 	for now := time.Second; now < time.Second+runTime; now = max(now, rate.FreeAt(pace.Sending)) {
 		wait, _ := line.queue(piece, now)
 		rate.Spend(pace.Sending, piece, 0, now)
-		rate.Observe(pace.Trip{Queueing: wait}, now)
+		rate.Observe(wait, 0, now)
 		queued, pieces = queued+wait, pieces+1
 	}
 	mean, busy := queued/time.Duration(pieces), line.timeFor(pieces*piece)

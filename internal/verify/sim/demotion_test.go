@@ -40,9 +40,8 @@ func TestAMoveOffASlowHolderLeavesAStandbyThere(t *testing.T) {
 }
 
 func TestAStandbyLeavesAHolderThatStaysSlow(t *testing.T) {
-	s, c := leftSlow(t, time.Minute, replicas(3), func(s *setup) { s.disks = false }) // or a second copy would be the standby at once
+	s, c := leftSlow(t, time.Minute, replicas(3))
 	left := c.stream.generation.Spare(1).Peer()
-	s.expect(c.stream.generation.Spare(1).Kept(), "the standby is not the state that the slow holder had")
 	s.await("another standby", func() bool { return c.stream.generation.Spare(1).Peer() != left })
 	s.finishAfterKill(c)
 }

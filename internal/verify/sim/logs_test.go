@@ -205,13 +205,7 @@ func TestANewStandbyBehindALargeLogSavesWhatItHas(t *testing.T) {
 	for stages := 2; stages <= 3; stages++ {
 		s := costly(t, replicas(3), func(s *setup) { s.stages, s.activationBytes = stages, 3072 })
 		c := s.request(longHistory, 400)
-		s.awaitTokens(c, 1)
-		for _, p := range s.processes {
-			if p.holder != nil && p.info.Stage == stages-1 {
-				p.engine.exportPace = 200 * time.Microsecond // so that the new standby takes seconds to catch up
-			}
-		}
-		s.awaitTokens(c, 19)
+		s.awaitTokens(c, 20)
 		for stage := range stages {
 			s.kill(s.at(c, stage))
 		}

@@ -46,7 +46,6 @@ type device struct {
 	callCost, exportCost, importCost time.Duration // of each, whatever its size
 	exportPace                       time.Duration // of each position
 	limits                           model.Limits
-	overlaps                         bool // see model.Overlapping
 }
 
 // usage is what one job has asked of the engine.
@@ -335,9 +334,7 @@ func (e *engine) elapsed() (busy, idle time.Duration) {
 }
 
 func (s *state) Export(dst []byte, from, count int) {
-	if p := s.engine.process; s.spoilt && p.overlapped() {
-		panic(errInjected) // the call that spoilt it has yet to return
-	} else if s.spoilt {
+	if s.spoilt {
 		s.engine.process.world.problem("%v exported a state that a failed call has spoilt", s.engine.process)
 	}
 	size := len(dst) / count

@@ -29,7 +29,7 @@ var copiesMutants = []policyMutant{
 		{"stage/schedule/schedule.go", " && !s.catchUpIsNext()", ""},
 	}},
 	{"engine time for prompts", "TestSlowCopiesLeaveTimeForPrompts", []patch{
-		{"base/pace/rate.go", "max(paidAt, now+least)", "paidAt"},
+		{"base/pace/rate.go", "+rest, now+least)", "+rest, 0*least)"},
 		{"stage/schedule/order.go", "promptsPerCopy = 2", "promptsPerCopy = 0"},
 	}},
 	{"placement across machines", "TestStandbysSurviveTheirHoldersMachine", []patch{

@@ -7,18 +7,6 @@ var sizesMutants = []policyMutant{
 	{"large exports between calls", "TestACopyKeepsUpBetweenLongCalls", []patch{
 		{"stage/schedule/transfers.go", ", betweenCalls) /", ", 0*betweenCalls) /"},
 	}},
-	{"a rate that climbs", "TestACopyIsRemadeBesideTheCallsAtTheNetworksRate", []patch{
-		{"base/pace/rate.go", "r.BytesPerSecond()*climb,", "r.BytesPerSecond(),"},
-	}},
-	{"a window that is earned", "TestACopyIsRemadeBesideTheCallsAtTheNetworksRate", []patch{
-		{"stage/holder/grants.go", "w.earned.Confirm(bytes,", "w.earned.Confirm(0,"},
-	}},
-	{"transfers beside calls", "TestACopyIsRemadeBesideTheCallsAtTheNetworksRate", []patch{
-		{"stage/schedule/schedule.go", "overlaps: c.Overlaps,", ""},
-	}},
-	{"a failure waits for the other job", "TestAnExportThatFailsBesideACallRedoesNoStep", []patch{
-		{"stage/holder/side.go", "if job.failed() && h.otherThan", "if false && h.otherThan"},
-	}},
 	{"waiting for a call's inputs", "TestALongPromptFillsADevicesCalls", []patch{
 		{"stage/schedule/prompts.go", "case waiting > 1 ||", "case waiting > 0 ||"},
 	}},

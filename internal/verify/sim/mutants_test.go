@@ -62,16 +62,16 @@ var mutants = []struct {
 		{"stage/holder/verbs.go", "most = min(most, max(b.resume, b.limit)-position)", ""},
 	}},
 	{"open job", wrongToken, []patch{
-		{"stage/holder/verbs.go", "!job.open || !b.offered", "!b.offered"},
+		{"stage/holder/verbs.go", "!h.job.open || !b.offered", "!b.offered"},
 	}},
 	{"open job for an export", wrongToken, []patch{
-		{"stage/holder/verbs.go", "case !job.open:", ""},
+		{"stage/holder/verbs.go", "case !h.job.open:", ""},
 	}},
 	{"one export", "cannot be negative", []patch{ // the positions that the second has left to send
 		{"stage/holder/verbs.go", " && !e.feed.exporting", ""},
 	}},
 	{"memory claim", "more than its limit", []patch{
-		{"stage/holder/verbs.go", "b.needs() > b.room && !h.claim(b, b.needs(), job.startedAt)", "false"},
+		{"stage/holder/verbs.go", "b.needs() > b.room && !h.claim(b, b.needs(), h.job.startedAt)", "false"},
 		{"stage/holder/verbs.go", "b.room-position, ", ""},
 	}},
 	{"empty step", "ran 0 positions", []patch{

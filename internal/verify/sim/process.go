@@ -57,7 +57,6 @@ type process struct {
 	disk       disk
 	job        *holder.Job
 	call       call
-	side       sideCall
 	working    bool
 	callEndsAt clock.Time
 	owner      *steer.Gateway // nil in a stage
@@ -331,9 +330,6 @@ func (p *process) work(now clock.Time) {
 	if p.holder != nil && !p.working && p.holder.HasWork(now) {
 		p.call.request()
 	}
-	if p.holder != nil && !p.side.working && p.holder.HasSideWork(now) {
-		p.requestSide()
-	}
 }
 
 // runJob has the engine do the holder's next job, and reports whether there was one.
@@ -342,20 +338,17 @@ func (p *process) runJob(now clock.Time) (ran bool) {
 	if p.job, tick = p.holder.Next(now); tick && p.stopAt == nowhere {
 		p.links.Flush(now)
 	}
-	if p.job != nil {
-		p.runInEngine(now)
+	if p.job == nil {
+		return false
 	}
-	return p.job != nil
-}
-
-func (p *process) runInEngine(now clock.Time) {
-	p.engine.job = usage{}
+	p.engine.job, ran = usage{}, true
 	defer p.engine.exitOnPanic()
 	if p.job.Preparing() {
 		p.job.Prepare(&p.engine)
 		p.holder.Begin(p.job, now)
 	}
 	p.job.Run(&p.engine)
+	return ran
 }
 
 func (p *process) finishJob(now clock.Time) {

@@ -72,7 +72,7 @@ func storedOnce(t *testing.T, change func(*setup)) (s *script, first *client, ho
 	s.awaitClients()
 	s.runFor(20 * time.Second)
 	s.startStage(1, 0, "", false)
-	s.runFor(100 * time.Millisecond) // long enough to meet it, and too short to copy the turn
+	s.runFor(time.Second)
 	return s, first, holder
 }
 

@@ -91,7 +91,6 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if r := rand.New(rand.NewPCG(seed, 45)); m.stores && r.IntN(4) == 0 { // a disk that answers, but slowly
 		s.readTime = between(r, 20*time.Millisecond, time.Second)
 	}
-	s.device.overlaps = rand.New(rand.NewPCG(seed, 49)).IntN(3) == 0
 	s.notes = rand.New(rand.NewPCG(seed, 24)).IntN(3) == 0
 	if m.meddles && random.IntN(4) == 0 {
 		s.device.limits = model.Limits{Steps: 2, Positions: 20}
@@ -296,9 +295,7 @@ func (w *world) awaitHungStages() {
 	}
 }
 
-func (p *process) hung() bool {
-	return !p.dead && (p.working && p.engine.job.hangs || p.side.usage.hangs)
-}
+func (p *process) hung() bool { return !p.dead && p.working && p.engine.job.hangs }
 
 // warmUp waits until every gateway knows every stage.
 func (w *world) warmUp() {
@@ -337,8 +334,8 @@ func (w *world) awaitZeroState() {
 	// A call of a slowed model may outlast the limit, and the state that it uses cannot go before it ends.
 	freeBy := map[*process]clock.Time{}
 	for _, p := range w.processes {
-		if endsAt := max(p.callEndsAt, p.side.endsAt); endsAt > w.now+freeLimit {
-			freeBy[p] = endsAt + 10*time.Millisecond
+		if p.working && p.callEndsAt > w.now+freeLimit {
+			freeBy[p] = p.callEndsAt + 10*time.Millisecond
 		}
 	}
 	holds := func(p *process) bool {

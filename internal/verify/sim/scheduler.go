@@ -55,13 +55,6 @@ func (s *randomScheduler) Fill(now clock.Time) (expected time.Duration) {
 	return 0
 }
 
-func (s *randomScheduler) FillSide(now clock.Time) (expected time.Duration) {
-	if w := s.world; w.randomJobs > 0 && w.chance(w.randomJobs) {
-		s.callVerbs(now)
-	}
-	return s.Scheduler.FillSide(now)
-}
-
 // interrupt calls verbs when no job is being filled, and asks to fill one.
 func (s *randomScheduler) interrupt(now clock.Time) {
 	s.eager = true
