@@ -15,10 +15,14 @@ A proxy left a gateway once its pulse had been silent for 350 to 400 ms. That wa
 
 The others were argued, and not built.
 
-Streams have other connections than the pulse. If they have spoken in every tick for 200 ms, and then all stop for 150 ms while the pulse does too, two connections would have had to stall in the same moment. A gateway with few, slow streams keeps the 350 ms, and has little to lose by it.
+Streams have other connections than the pulse. If they have had no gap of 150 ms for a second, and then all stop for that long while the pulse does too, two connections would have had to stall in the same moment. A gateway with few, slow streams keeps the 350 ms, and has little to lose by it.
+
+The first version asked for a token in every tick of 50 ms. But a gateway's streams share few replicas, and so arrive in batches: one of two proxies missed the rule, and waited 400 ms.
 
 ## The risk
 
 A gateway's lock stops its tokens and its pulse alike, and a large failover can hold it for over 150 ms. Cutting its streams then would send a crowd to peers that are in the same state. So a pulse sends a space at each of the first three beats that its reading waits. A proxy takes that as a sign of the process, and not as a line: a stuck gateway is still left after 350 ms. Older proxies read the spaces as the start of the next line.
 
 Repeating the last line was tried first. It would have hidden a stuck gateway for 150 ms longer.
+
+A crowd of resumes can stall the whole process, spaces included. On a busy host, one run cut 1,117 streams that had just resumed, and waited 4.8 s. So a gateway that has been sent a resume keeps the 350 ms for the next second, and resumes now [take turns](a-slow-gateway.md).

@@ -27,6 +27,7 @@ const (
 type pulses struct {
 	read     func() baton.Pulse
 	cell     func() (name string, borrows bool)
+	lag      func() time.Duration
 	model    string // the members that say what the gateway serves
 	process  string
 	arrivals *arrivals
@@ -52,6 +53,11 @@ func (s *Server) readPulse() baton.Pulse {
 		pulse.Ready, pulse.Serving = false, false
 	}
 	return pulse
+}
+
+// lag is how long a token waits on its way in from the stages, or out to its client.
+func (s *Server) lag() time.Duration {
+	return max(s.gateway.LinkWait(), time.Duration(s.writers.otherWait.Load()))
 }
 
 // serve calls answered after the first line.
@@ -112,6 +118,9 @@ func (p *pulses) latest() []byte {
 			marks, part, parts := p.arrivals.marks()
 			list, _ := json.Marshal(marks) // numbers cannot fail
 			p.line = fmt.Appendf(p.line, `,"waited":%d,"waiting":%s,"part":%d,"parts":%d`, waited, list, part, parts)
+		}
+		if lag := p.lag().Milliseconds(); lag > 0 {
+			p.line = fmt.Appendf(p.line, `,"lag":%d`, lag)
 		}
 		if cell, borrows := p.cell(); cell != "" {
 			p.line = fmt.Appendf(p.line, `,"cell":%q,"borrows":%t`, cell, borrows)

@@ -123,6 +123,7 @@ func NewServer(config Config) *Server {
 		writers:     startWriters(config.Gateway.NoteDeliveryWait),
 	}
 	s.pulses = newPulses(config.Gateway, s.readPulse, &s.arrivals)
+	s.pulses.lag = s.lag
 	s.connectionLimit = func() int { return connectionLimit(connlimit.Descriptors(), len(s.gateway.Holders())) }
 	s.mayParse = s.intake.take
 	s.http = &http.Server{

@@ -123,7 +123,7 @@ func (s *search) rank(g *gateway) rank {
 		return rankOtherProtocol
 	case g.state != unknown && !g.beat.Ready || g.silent():
 		return rankFull
-	case s.clock < g.shunnedUntil:
+	case s.clock < g.shunnedUntil || g.lags:
 		return rankShunned
 	case g.state == unknown && !s.resuming(): // its version may have no share
 		return rankShunned
@@ -220,6 +220,9 @@ func (s *search) next(ctx context.Context) *connection {
 	g.asking.Add(1)
 	c := s.newConnection(ctx, g)
 	c.confinedTo = s.confine(g)
+	if s.resuming() {
+		g.crowdedUntil = s.clock + steadyTime
+	}
 	if s.left != nil && s.cell != "" {
 		c.cell = s.cell // its state stays where it is
 	}

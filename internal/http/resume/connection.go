@@ -33,11 +33,13 @@ type connection struct {
 	// waits is odd from when we wait for the gateway until it says something. A caller that stops reading so sees no silence.
 	waits    atomic.Uint64
 	answered atomic.Bool
+	movable  atomic.Bool   // it has brought a token
 	mark     atomic.Uint32 // of the request's ticket
 
 	// Guarded by the watch's lock.
 	lastWaits uint64
 	quiet     time.Duration
+	shed      bool // it counts in the watch's moving, until its stream has gone on
 }
 
 // newConnection puts a connection under watch. The caller holds the lock.

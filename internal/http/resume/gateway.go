@@ -40,6 +40,8 @@ type beat struct {
 	Live     int  `json:"live"`
 	// Time is what the gateway's wall clock shows, in Unix seconds, or 0.
 	Time int64 `json:"time"`
+	// Lag is how many milliseconds a token waits at the gateway.
+	Lag int32 `json:"lag"`
 	// Cell is empty unless the fleet is divided. Borrows means that the gateway uses other cells' stages too.
 	Cell    string `json:"cell"`
 	Borrows bool   `json:"borrows"`
@@ -77,6 +79,9 @@ type gateway struct {
 	others         int           // generations that it ran for other clients at the last beat
 	quiet          time.Duration // since the last beat
 	flow           flow
+	lag            time.Duration // smoothed
+	lags           bool          // far behind a peer
+	crowdedUntil   time.Duration // it has lately been sent a resume
 	dialledAt      time.Duration // when the pulse was last asked for
 	hangUpPulse    context.CancelCauseFunc
 	shunnedUntil   time.Duration

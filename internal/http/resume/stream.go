@@ -78,6 +78,7 @@ type Stream struct {
 	due    []Event
 	err    error
 
+	moving  bool // see [maxMoving]
 	resumes int
 	strays  int // earlier tries of its own, each of which could still take its place once
 	// mayBeBilled means that one of them may have reached a gateway.
@@ -222,15 +223,35 @@ func (s *Stream) noteToken(token model.Token, cursor []byte) {
 	s.generation.Seen = append(s.generation.Seen, token)
 	s.cursor = append(s.cursor[:0], cursor...)
 	s.lostFor, s.pause, s.cuts = 0, 0, 0
+	s.conn.movable.Store(true)
+	s.endMove()
 	if s.strays <= 0 && !s.started.Load() {
 		s.started.Store(true)
 	}
 }
 
+// closeConnection returns how long it had been silent.
+func (s *Stream) closeConnection() time.Duration {
+	quiet := s.conn.close() // after which the watch sheds it no more
+	if s.conn.shed {
+		s.endMove()
+		s.moving = true
+	}
+	return quiet
+}
+
+func (s *Stream) endMove() {
+	if s.moving {
+		s.moving = false
+		s.watch.moving.Add(-1)
+	}
+}
+
 func (s *Stream) end(err error) {
 	if s.conn != nil {
-		s.conn.close()
+		s.closeConnection()
 	}
+	s.endMove()
 	s.conn, s.err = nil, s.orSuperseded(err)
 	s.watch.count(s.counts.ending(s.err))
 	s.release()
@@ -268,6 +289,9 @@ func (s *Stream) connect(lost *connection) error {
 		if err := s.watch.refuseHere(&request); err != nil {
 			return err
 		}
+	}
+	if lost != nil && lost.shared != nil {
+		defer s.watch.awaitTurn(s.ctx)()
 	}
 	pass := s.watch.newSearch(&request, lost)
 	conn, err := pass.send(s.ctx)
@@ -310,7 +334,7 @@ func (s *Stream) body() []byte {
 // resume replaces a lost connection, or ends the stream.
 func (s *Stream) resume(cause error) {
 	lost := s.conn
-	wasted := s.conn.close()
+	wasted := s.closeConnection()
 	// A gateway that keeps a stream alive may be computing a long prompt. If one after another then cuts it, that is no chance.
 	if s.cuts++; s.cuts > leastTries {
 		now, _ := s.watch.now()

@@ -4,7 +4,10 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -27,6 +30,9 @@ type watch struct {
 	ctx    context.Context
 	stop   context.CancelFunc
 
+	turns  *semaphore.Weighted // see awaitTurn
+	moving atomic.Int32        // see [maxMoving]
+
 	mu         sync.Mutex
 	gateways   []*gateway
 	clock      time.Duration
@@ -39,6 +45,7 @@ type watch struct {
 
 func startWatch(config Config, targets []target) *watch {
 	w := &watch{config: config, freeze: max(leastFreeze, config.Silence/7), recovered: make(chan struct{}), retries: maxRetries}
+	w.turns = semaphore.NewWeighted(allTurns)
 	w.turnedAway = map[class]*turnedAway{}
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	w.mu.Lock()
@@ -72,6 +79,7 @@ func (w *watch) look() {
 	defer w.mu.Unlock()
 	w.clock += tick
 	w.forgetRefusals()
+	w.noteLags()
 	answering := map[string]bool{} // by model
 	for _, g := range w.gateways {
 		g.quiet += tick
@@ -92,13 +100,14 @@ func (w *watch) look() {
 		for c := range g.connections {
 			spoke = c.countSilence() || spoke
 		}
-		g.flow.note(spoke)
+		g.flow.note(spoke, w.hushTime())
 		for c := range g.connections {
 			if cause := w.verdict(c); cause != nil && c.ctx.Err() == nil {
 				g.carrier.retire()
 				c.hangUp(cause)
 			}
 		}
+		w.shed(g)
 	}
 	w.gateways = slices.DeleteFunc(w.gateways, func(g *gateway) bool {
 		done := g.retired && len(g.connections) == 0

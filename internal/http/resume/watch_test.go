@@ -20,7 +20,7 @@ func TestAFrozenGatewayLosesItsStreamsQuickly(t *testing.T) {
 	})
 }
 
-// busyGateway returns a stream among others that together speak at every tick, and a gateway to go on at.
+// busyGateway returns a stream among others that flow steadily, and a gateway to go on at.
 func busyGateway(t *testing.T) (a *fake, s *Stream) {
 	t.Helper()
 	a, b := newFake(), newFake()
@@ -43,8 +43,25 @@ func busyGateway(t *testing.T) (a *fake, s *Stream) {
 func TestABusyGatewayThatFallsSilentLosesItsStreamsSooner(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, s := busyGateway(t)
-		time.AfterFunc(595*ms, a.freeze) // just before its token
+		time.AfterFunc(1195*ms, a.freeze) // just before its token
 		wantBetween(t, wantWhole(t, s, 1)-2*a.gap, 150*ms, 220*ms)
+	})
+}
+
+func TestAGatewayThatACrowdOfResumesHasStalledKeepsItsStreams(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, s := busyGateway(t)
+		lost := &connection{gateway: s.watch.gateways[0]}
+		if lost.gateway == s.conn.gateway {
+			lost.gateway = s.watch.gateways[1]
+		}
+		time.AfterFunc(1195*ms, func() {
+			s.watch.newSearch(&Request{}, lost).next(t.Context()).close()
+			a.freeze()
+			time.Sleep(250 * ms)
+			a.thaw()
+		})
+		wantWhole(t, s, 0)
 	})
 }
 
@@ -53,7 +70,7 @@ func TestABusyGatewayKeepsItsStreamsWhileItSaysAnything(t *testing.T) {
 	for _, pulse := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			a, s := busyGateway(t)
-			time.AfterFunc(595*ms, func() { a.hold(pulse, 300*ms) })
+			time.AfterFunc(1195*ms, func() { a.hold(pulse, 300*ms) })
 			wantWhole(t, s, 0)
 		})
 	}
@@ -62,7 +79,7 @@ func TestABusyGatewayKeepsItsStreamsWhileItSaysAnything(t *testing.T) {
 func TestABusyGatewayKeepsItsStreamsThroughALongTurnOfItsLock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, s := busyGateway(t)
-		time.AfterFunc(595*ms, func() {
+		time.AfterFunc(1195*ms, func() {
 			a.freeze()
 			for range 3 {
 				time.Sleep(tick)

@@ -48,7 +48,7 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 		own := m.Role == wire.Current && b.acceptedAt == m.AcceptedAt
 		earlier := b.generation != m.Generation && (m.Newest || own || b.continues(m.Earlier))
 		demoted := m.Earlier == m.Generation && b.generation == m.Generation && b.yielded && !b.stateless
-		if !earlier && !demoted || b.tag != m.Tag || !b.canGive(m) || b.refills != nil {
+		if !earlier && !demoted || !b.canGive(m) || b.refills != nil {
 			return
 		}
 		if b.isSpentVictim(m.Seen.Length) || b.replaced && m.Role == wire.Copying {
@@ -58,10 +58,9 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 			best = b
 		}
 	}
-	for _, b := range h.bindings {
+	for _, b := range h.completions[m.Tag] {
 		consider(b)
 	}
-	h.eachRemnant(m.Tag, consider)
 	return best
 }
 
@@ -86,28 +85,11 @@ func (b *binding) continues(generation uint64) bool {
 	return generation != 0 && (b.generation == generation || b.earlier == generation)
 }
 
-// locate goes through all bindings only for the completions that it has, which are few of a crowd.
 func (h *Holder) locate(o *owner, m *wire.Locate, now clock.Time) {
-	has := make(map[wire.Tag]bool, len(m.Questions))
-	for _, q := range m.Questions {
-		has[q.Tag] = h.remnants.shelf.byTag[q.Tag] > 0
-	}
-	note := func(tag wire.Tag) {
-		if _, asked := has[tag]; asked {
-			has[tag] = true
-		}
-	}
-	for _, b := range h.bindings {
-		note(b.tag)
-	}
-	for _, list := range [][]remnant{h.remnants.cut, h.remnants.finished} {
-		for i := range list {
-			note(list[i].tag)
-		}
-	}
 	reply := wire.Located{Number: m.Number}
 	for _, q := range m.Questions {
-		if a := h.answer(o, &q, has[q.Tag], now); a.Length > 0 || a.Pending || a.Superseded || a.Rank != q.Rank {
+		has := len(h.completions[q.Tag])+h.remnants.shelf.byTag[q.Tag] > 0
+		if a := h.answer(o, &q, has, now); a.Length > 0 || a.Pending || a.Superseded || a.Rank != q.Rank {
 			reply.Answers = append(reply.Answers, a)
 		}
 	}
@@ -130,8 +112,8 @@ func (h *Holder) answer(o *owner, m *wire.Question, has bool, now clock.Time) wi
 	if b := h.furthest(resume); b != nil && !answer.Pending {
 		answer.Role, answer.Length = b.role, b.begun()
 		h.cutOff(b, now)
-		for _, other := range slices.Clone(h.bindings) { // the best may be from before a move, and its stream may have come back
-			if other.tag == m.Tag && other.acceptedAt != m.AcceptedAt && other.refills == nil {
+		for _, other := range slices.Clone(h.completions[m.Tag]) { // the best may be from before a move, and its stream may have come back
+			if other.acceptedAt != m.AcceptedAt && other.refills == nil {
 				h.cutOff(other, now)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/relay"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
@@ -29,6 +30,7 @@ type client struct {
 	leaving     *stream // whose gateway drains
 	relaying    int     // streams that are on their way to another cell
 	refusals    int
+	tries       int // with no cursor
 	connectedAt time.Duration
 	// refusedBy is the gateway that last refused it. As the proxy does, it tries another first.
 	refusedBy *process
@@ -159,6 +161,9 @@ func (c *client) connect() {
 	}
 	s := &stream{client: c, ticket: ticket{gateway: gateway}, contested: w.now-c.connectedAt < 2*w.latency || c.relaying > 0}
 	c.stream, c.connectedAt = s, w.now
+	if w.ticketed {
+		c.markTry(gateway)
+	}
 	if c.request.Earlier.Generation == 0 && !c.request.Retried { // with no cursor or ticket, it begins another completion
 		c.request.Tag[0] += 1 << 32
 	}
@@ -170,6 +175,23 @@ func (c *client) connect() {
 			c.relaying++
 		}
 	})
+}
+
+// markTry has a request that brings no cursor say whether it is a retry and, as the proxy does, name its cell while it can.
+func (c *client) markTry(gateway *process) {
+	r, cell := &c.request, gateway.owner.CellName()
+	if r.Earlier.Generation != 0 || len(r.Seen) > 0 || !r.Resumable {
+		r.Retried, r.Cell = false, ""
+		return
+	}
+	c.tries++
+	_, redirected := errors.AsType[*relay.OtherCellError](c.refusal)
+	switch r.Retried = c.tries > 1; {
+	case !r.Retried && c.number%3 != 1:
+		r.Cell = cell
+	case redirected || cell != r.Cell:
+		r.Cell = ""
+	}
 }
 
 func (s *stream) Answered(err error) {

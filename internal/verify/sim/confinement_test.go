@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -12,6 +13,24 @@ import (
 )
 
 // These tests are about requests that name their cell, and about what retries cost the others.
+
+const ticketsMode = "tickets"
+
+// runWithTickets is runInCells with clients that retry.
+func runWithTickets(seed uint64, trace io.Writer) Result {
+	m := *modeOf(seed)
+	m.name, m.divided, m.ticketed = ticketsMode, true, true
+	return runMode(&m, seed, trace)
+}
+
+func TestSeedsWithTickets(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(120) {
+		if r := runWithTickets(seed, tracer()); !r.OK() {
+			t.Fatal(&r)
+		}
+	}
+}
 
 // countQuestions counts, from now on, how often a holder is asked about some request.
 func (s *script) countQuestions() *int {

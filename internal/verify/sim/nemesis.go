@@ -44,6 +44,8 @@ type mode struct {
 	divided bool
 	// tiered: requests are of every tier.
 	tiered bool
+	// ticketed: clients that have no cursor yet retry with a ticket, and most name their cell.
+	ticketed bool
 }
 
 type namedFault struct {

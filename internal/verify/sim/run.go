@@ -143,7 +143,7 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if long {
 		w.streamCalmly()
 	}
-	w.patient, w.tiered = m.patient, m.tiered
+	w.patient, w.tiered, w.ticketed = m.patient, m.tiered, m.ticketed
 	w.drawClients(m, crowd)
 	if m.stores && crowd == 0 && rand.New(rand.NewPCG(seed, 47)).IntN(2) == 0 {
 		w.skipAdmission()

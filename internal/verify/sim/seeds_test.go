@@ -97,6 +97,8 @@ func TestSeeds(t *testing.T) {
 					run = runResumes
 				case *onlyMode == tiersMode:
 					run = runInTiers
+				case *onlyMode == ticketsMode:
+					run = runWithTickets
 				case *onlyMode == cellsMode:
 					run = runInCells
 				case *onlyMode == zonesMode.name:

@@ -122,6 +122,7 @@ type world struct {
 	meddling   bool
 	patient    bool    // see mode
 	tiered     bool    // see mode
+	ticketed   bool    // likewise
 	randomJobs float64 // the share of jobs that are filled at random
 	digest     uint64
 	problems   []string
