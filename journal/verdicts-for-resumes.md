@@ -19,6 +19,19 @@ A verdict stands for three permits, which is how long a finding of witnesses is 
 
 In the simulator, two tokens of a resume took 162 ms just after a machine's loss, which is no wait at all. One and four seconds after it they took 271 and 242 ms, for the witness.
 
+## Which stages a stream may have used
+
+A gateway that looks for one resume's state in another cell lists that cell's stages, and every other resume then waited for them too. Now a resume whose cursor and last gateway are of this cell waits only for this cell.
+
+It still waits for the whole cell, and not only for the stages that its cursor names. [An earlier try](searches.md) at that ran steps twice. These are the cases, by argument:
+
+| How the stream ended | Can its named stages show that it used no other? |
+| --- | --- |
+| Its gateway released it, or exited while their permits ran | Yes, if the client also says that this is its first try with the cursor. An unanswered try may have given them all up, and gone on elsewhere |
+| Its gateway fell silent | No. It may have been cut off from just those stages, and have moved the stream. `TestAResumeWaitsForAnHeirOnAnIsland` does that |
+
+A zone's loss is the second case, so it would gain nothing. The first would help drains and kills when some other stage of the cell is slow, and needs a new field in answers. It was not built.
+
 ## Counting answers
 
 Each answer had all holders of its stage counted again, so a round of questions cost the square of the holders: 15.6 ms under the lock with 2,000 listed. The gateway now counts the holders that are furthest behind, and looks at all of them only when the last of those has answered.

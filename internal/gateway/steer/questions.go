@@ -7,6 +7,7 @@ import (
 	"fernhollow.example/baton/internal/base/budget"
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -35,11 +36,65 @@ type questions struct {
 type stageQuestions struct {
 	list       []*question // in order
 	last, sent uint64
-	due        bool   // some holder has not had them all
-	waited     bool   // some search did, at the last look
-	answered   uint64 // by all holders but the absent ones
-	// laggards is how many holders have answered no further. Only the last one's answer needs a new count.
+	due        bool // some holder has not had them all
+	waited     bool // some search did, at the last look
+	// all is of every holder, and home leaves out those of the cells that are only visited for some resumes.
+	all, home progress
+}
+
+// progress is how far some holders have answered, but for the absent ones.
+type progress struct {
+	answered uint64
+	// laggards is how many have answered no further. Only the last one's answer needs a new count.
 	laggards int
+}
+
+func (p *progress) count(through uint64) {
+	switch {
+	case through < p.answered:
+		*p = progress{through, 1}
+	case through == p.answered:
+		p.laggards++
+	}
+}
+
+// advance takes one holder's answers, and reports whether a new count is due.
+func (p *progress) advance(from, to uint64) bool {
+	if from == p.answered && to > from {
+		p.laggards--
+	}
+	return p.laggards <= 0
+}
+
+// awaitedBy returns the progress of the holders that a search waits for.
+func (q *stageQuestions) awaitedBy(pending *search) progress {
+	if pending.atHome {
+		return q.home
+	}
+	return q.all
+}
+
+// isVisited reports whether a holder is listed for the sake of resumes from another cell.
+func (s *Gateway) isVisited(l *listing) bool {
+	if !l.Foreign {
+		return false
+	}
+	_, visited := s.scope.visited[l.process.Cell()]
+	return visited
+}
+
+// stayedAtHome reports whether a resume's stream can have used no holder of a visited cell: its last gateway served the
+// same stages as this one, and its cursor names only those.
+func (s *Gateway) stayedAtHome(where owner.Whereabouts) bool {
+	c := &s.scope
+	last := c.Marked(roster.Gateway, where.Series())
+	if last == nil || last != c.self && (last.Cell() != c.home() || last.Info.Deal != c.Deal()) {
+		return false
+	}
+	return !slices.ContainsFunc(where.Holders, func(bits uint32) bool {
+		p := c.Marked(roster.Stage, bits)
+		return bits != 0 && (p == nil || !c.uses(p))
+	})
 }
 
 func mayAnswer(h *health.Holder) bool { return !h.GivenUp() && !h.Link.Revoked() }
@@ -68,10 +123,11 @@ func (pending *search) withdraw() {
 	clear(pending.asked)
 }
 
-// awaitsAnswers waits for every holder's answer or verdict. One that has results cannot tell whether an heir has more.
+// awaitsAnswers waits for the answer or verdict of every holder that the stream may have used.
+// One that has results cannot tell whether an heir has more.
 func (s *Gateway) awaitsAnswers(pending *search) bool {
 	for stage, own := range pending.asked {
-		if own != nil && (own.number > s.questions.stages[stage].answered || s.missesGuest(pending.generation, stage)) {
+		if own != nil && (own.number > s.questions.stages[stage].awaitedBy(pending).answered || s.missesGuest(pending.generation, stage)) {
 			return true
 		}
 	}
@@ -135,8 +191,8 @@ func (s *Gateway) countAnswers(stage int) {
 	if len(q.list) == 0 {
 		return
 	}
-	before := q.answered
-	q.answered, q.laggards = q.sent, 0
+	before := *q
+	q.all, q.home = progress{answered: q.sent}, progress{answered: q.sent}
 	for _, h := range s.fleet.Column(stage) {
 		l := listingOf(peerOf(h))
 		if s.health.Absent(h) {
@@ -148,19 +204,19 @@ func (s *Gateway) countAnswers(stage int) {
 			l.excused = 0
 		}
 		q.due = q.due || mayAnswer(h) && l.asked < q.list[len(q.list)-1].number
-		switch through := l.accountedFor(); {
-		case through < q.answered:
-			q.answered, q.laggards = through, 1
-		case through == q.answered:
-			q.laggards++
+		if q.all.count(l.accountedFor()); !s.isVisited(l) {
+			q.home.count(l.accountedFor())
 		}
 	}
-	if q.answered <= before {
+	if q.all.answered <= before.all.answered && q.home.answered <= before.home.answered {
 		return
 	}
 	for _, one := range q.list {
-		news := one.number > before && one.number <= q.answered
-		if news && one.search != nil && one.search.scout == nil && !s.awaitsAnswers(one.search) {
+		if one.search == nil {
+			continue
+		}
+		news := one.number > before.awaitedBy(one.search).answered && one.number <= q.awaitedBy(one.search).answered
+		if news && one.search.scout == nil && !s.awaitsAnswers(one.search) {
 			s.noteChange(one.search.generation)
 		}
 	}
@@ -209,12 +265,10 @@ func (s *Gateway) takeLocated(p *owner.Peer, m *wire.Located, now clock.Time) {
 		s.takeAnswer(p, &m.Answers[i], now)
 	}
 	l, q := listingOf(p), &s.questions.stages[p.Stage]
-	lagged := l.accountedFor() == q.answered
+	from := l.accountedFor()
 	l.answered = max(l.answered, min(m.Number, l.asked))
-	if lagged && l.accountedFor() > q.answered {
-		q.laggards--
-	}
-	if q.laggards <= 0 {
+	due := q.all.advance(from, l.accountedFor())
+	if !s.isVisited(l) && q.home.advance(from, l.accountedFor()) || due {
 		s.countAnswers(p.Stage)
 	}
 }

@@ -33,6 +33,7 @@ type search struct {
 	again bool        // some answer was pending, or may be out of date
 	// missed means that some holder has left without answering. See noteUnanswered.
 	missed bool
+	atHome bool // see stayedAtHome
 }
 
 type located struct {
@@ -119,6 +120,7 @@ func isBetter(g *owner.Generation, a, than wire.Answer) bool {
 func (s *Gateway) searchOf(g *owner.Generation) *search {
 	if s.searches[g.ID()] == nil {
 		s.searches[g.ID()] = &search{generation: g, lost: map[int]bool{}, best: map[int]located{}, asked: make([]*question, s.config.Spec.Stages)}
+		s.searches[g.ID()].atHome = s.stayedAtHome(g.Earlier())
 	}
 	return s.searches[g.ID()]
 }

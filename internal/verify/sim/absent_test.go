@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // These tests are about resumes at a gateway that has given some holders up.
@@ -61,4 +63,27 @@ func TestAResumeFindsTheResultsOfAHolderThatHasReturned(t *testing.T) {
 	s.after(time.Second, healLast)
 	s.awaitClients()
 	s.expect(c.err == nil && s.stepsAgain() == again, "measured: it ended with %v, and %d steps ran again", c.err, s.stepsAgain()-again)
+}
+
+// The gateway runs the first resume itself, as when no gateway of that cell will. One of that cell's holders is silent.
+func TestAResumeDoesNotWaitForTheHoldersOfAnotherResumesCell(t *testing.T) {
+	s := newCells(t)
+	gateway, abroad := s.gatewaysOf(3)[0], s.stagesOf(1)
+	stranger, own := s.streamingVia(s.gatewaysOf(1)[0], 400), s.streamingVia(s.gatewaysOf(3)[1], 400)
+	s.freezeFor(abroad[0], betweenTurns, time.Second)
+	stranger.hangUp(0)
+	stranger.stream = &stream{client: stranger, ticket: ticket{gateway: gateway}}
+	request := stranger.request
+	request.Seen, request.Resumed, stranger.stream.sink = slices.Clone(request.Seen), true, stranger.stream
+	owner.NameRequest(&request, s.spec, true)
+	gateway.turn(func(now clock.Time) { expectNil(t, stranger.stream.StartHere(&request, now)) })
+	s.runFor(5 * time.Millisecond)
+	own.hangUp(0)
+	own.via = gateway
+	began := s.now
+	own.connect()
+	s.awaitTokens(own, 2)
+	measured(t, "two tokens took %v", s.now-began)
+	s.expect(s.now-began < 80*time.Millisecond, "want under 80 ms")
+	s.verdict()
 }

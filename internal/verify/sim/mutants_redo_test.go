@@ -41,6 +41,9 @@ var redoMutants = []policyMutant{
 	{"a verdict needs fresh witnesses", "TestAResumeFindsTheResultsOfAHolderThatHasReturned", []patch{
 		{"gateway/health/sought.go", " && d.judgedAt < h.standsUntil", ""},
 	}},
+	{"a resume waits only for its own cell", "TestAResumeDoesNotWaitForTheHoldersOfAnotherResumesCell", []patch{
+		{"gateway/steer/questions.go", "if pending.atHome {", "if false {"},
+	}},
 	{"witnesses renew a verdict", "TestAResumeDoesNotWaitForHoldersThatWereGivenUp", []patch{
 		{"gateway/health/absence.go", "d.askAboutAbsent(r, now)", ""},
 	}},
