@@ -121,7 +121,7 @@ func TestPulseIsSilentWhileTheGatewayIsStuck(t *testing.T) {
 	readings <- baton.Pulse{Live: 7}
 	_ = conn.SetReadDeadline(time.Now().Add(10 * pulseInterval))
 	want := `{"ready":false,"serving":false,"draining":false,"live":7,"model":"fake","version":"` + f.gateway.ModelVersion() + `"}`
-	if body, _ := io.ReadAll(f.answer(conn).Body); !regexp.MustCompile("^"+regexp.QuoteMeta(want)+"\n {1,3}$").MatchString(withoutTime(string(body))) { // spaces say that its process runs
+	if body, _ := io.ReadAll(f.answer(conn).Body); !regexp.MustCompile("^" + regexp.QuoteMeta(want) + "\n {1,3}$").MatchString(withoutTime(string(body))) { // spaces say that its process runs
 		t.Errorf("one reading gave %q", body)
 	}
 }
