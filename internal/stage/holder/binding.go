@@ -257,7 +257,7 @@ func (h *Holder) newBinding(m *wire.Bind) *binding {
 	b.setRequest(m)
 	b.feeds = b.feedRoom[:0]
 	h.bindings = append(h.bindings, b)
-	h.completions.add(b)
+	h.resumes.bindings.add(b)
 	return b
 }
 
@@ -474,7 +474,7 @@ func (h *Holder) discard(b *binding, now clock.Time) {
 	b.dropped = true
 	h.countResults(b, 0)
 	h.unlist(b)
-	h.completions.remove(b)
+	h.resumes.bindings.remove(b)
 	h.releaseStored(b)
 	h.stopSaving(b, now)
 	b.pins++

@@ -109,17 +109,16 @@ type Holder struct {
 	// Likewise for wire.SumsTokens.
 	sumsTokens, sourceSumsTokens bool
 
-	owners      []*owner
-	roomClaims  []*roomClaim // the oldest first
-	warnings    []relayedWarning
-	bindings    []*binding
-	completions completions
-	byID        ids.Map[binding]
-	early       []*feed    // subscriptions that came before their source's Bind
-	fetching    []*binding // waiting for the store
-	congested   flow.Waiting[*binding]
-	refilling   []*binding // whose readers need forgotten outputs
-	refills     uint64     // how many there have been
+	owners     []*owner
+	roomClaims []*roomClaim // the oldest first
+	warnings   []relayedWarning
+	bindings   []*binding
+	byID       ids.Map[binding]
+	early      []*feed    // subscriptions that came before their source's Bind
+	fetching   []*binding // waiting for the store
+	congested  flow.Waiting[*binding]
+	refilling  []*binding // whose readers need forgotten outputs
+	refills    uint64     // how many there have been
 
 	owingNotes []*binding // to their resumes
 	savedNotes savedNotes

@@ -58,7 +58,7 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 			best = b
 		}
 	}
-	for _, b := range h.completions[m.Tag] {
+	for _, b := range h.resumes.bindings[m.Tag] {
 		consider(b)
 	}
 	return best
@@ -88,7 +88,7 @@ func (b *binding) continues(generation uint64) bool {
 func (h *Holder) locate(o *owner, m *wire.Locate, now clock.Time) {
 	reply := wire.Located{Number: m.Number}
 	for _, q := range m.Questions {
-		has := len(h.completions[q.Tag])+h.remnants.shelf.byTag[q.Tag] > 0
+		has := len(h.resumes.bindings[q.Tag])+h.remnants.shelf.byTag[q.Tag] > 0
 		if a := h.answer(o, &q, has, now); a.Length > 0 || a.Pending || a.Superseded || a.Rank != q.Rank {
 			reply.Answers = append(reply.Answers, a)
 		}
@@ -112,7 +112,7 @@ func (h *Holder) answer(o *owner, m *wire.Question, has bool, now clock.Time) wi
 	if b := h.furthest(resume); b != nil && !answer.Pending {
 		answer.Role, answer.Length = b.role, b.begun()
 		h.cutOff(b, now)
-		for _, other := range slices.Clone(h.completions[m.Tag]) { // the best may be from before a move, and its stream may have come back
+		for _, other := range slices.Clone(h.resumes.bindings[m.Tag]) { // the best may be from before a move, and its stream may have come back
 			if other.acceptedAt != m.AcceptedAt && other.refills == nil {
 				h.cutOff(other, now)
 			}

@@ -37,6 +37,8 @@ type streams struct {
 type resumeLog struct {
 	current, previous map[wire.Tag]streams
 	turnedAt          clock.Time
+	// bindings has what a resume could take over, of every completion.
+	bindings completions
 }
 
 // superseded reports whether a binding's stream must give way to another.
