@@ -67,14 +67,14 @@ func (f *Fleet) sharedRisk(a, b *Replica) (risk int) {
 // Partner returns a holder for a generation's standby, or nil. The generation's number draws it, so all
 // its stages go to one replica if they can, and the loss of its whole home leaves it on one again.
 // The draw ignores load: the least loaded is a newcomer, which every gateway would flood at once.
-// It only passes over one that cannot keep up with the copies that it has.
+// It only passes over one that is unwell, or cannot keep up with the copies that it has.
 func (f *Fleet) Partner(need Need, generation uint64, now clock.Time) (best *Holder) {
 	if home := f.Replica(need.Away); home != nil {
 		partners, draws := f.partnersOf(home), rand.NewPCG(generation, 0)
 		for range partners {
 			switch h := partners[draws.Uint64()%uint64(len(partners))].At(need.Away.Stage); {
 			case h == nil || !need.fits(h) || f.machines && h.Together(need.Away):
-			case h.Report.GrantWait < freeBacklog:
+			case h.Report.GrantWait < freeBacklog && !h.Unwell:
 				return h
 			case best == nil:
 				best = h
@@ -147,7 +147,7 @@ func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 			continue
 		}
 		// Prompts make way for rebuilds, and tokens do not. However short a rebuild is, it takes a call.
-		score := h.Report.Call + f.RebuildWait(h, now) + max(f.orphansUntil[h]-now, 0) + timeFor(h, Live(h))
+		score := h.Report.Call + f.RebuildQueue(h, now) + timeFor(h, Live(h))
 		score += 2 * tier * time.Duration(h.Verdict)
 		if f.Replica(h) != need.Backup {
 			score += time.Duration(f.random.Float64() * float64(own))
@@ -186,6 +186,11 @@ func (f *Fleet) RebuildWait(h *Holder, now clock.Time) time.Duration {
 		}
 	}
 	return max(drained(h, h.Report.Rebuilds, now), shared)
+}
+
+// RebuildQueue is RebuildWait, with the orphans that other gateways have probably sent it too.
+func (f *Fleet) RebuildQueue(h *Holder, now clock.Time) time.Duration {
+	return f.RebuildWait(h, now) + max(f.orphansUntil[h]-now, 0)
 }
 
 // CopySlowsRebuilds reports whether a new copy would take cores from rebuilds. One that costs a hundredth of its own
