@@ -52,6 +52,10 @@ In the runs with no result, the referee itself stalled for a second or more, and
 
 **What stands in the way now.** At 538,000 steps a second the lock is held 86% of the time, and is a quarter of the gateway's CPU. So a fifth core would gain little. Frames from stages are 38% of that, the round over all generations 34%, and new requests 12%. The round visits every healthy stream five times a second, at about 6 µs each.
 
+## Short requests
+
+`short-requests` at 8,000 a second gave 102, 33 and 79% of its steps at 3,000, in three runs beside two other fleets. ea9b975e gave 37, 37 and 27%. These include [cheaper refusals](overload-costs-the-excess.md). The lock is not what stands in the way: in a profile on a busy host it had 6% of the gateway's one core, and system calls had 38%. That core just carries 3,000 requests, and 5,000 refusals at 42 µs take a fifth of it. The cause of the 33% was not found.
+
 ## What the simulator charges
 
 `steer.Effort` counts the policy's work, and `internal/verify/sim/lock.go` turns that into time. Work that is not counted stays invisible, and writes are still charged under the lock.

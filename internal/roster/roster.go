@@ -57,7 +57,7 @@ type Info struct {
 	Cell int `json:"cell,omitempty"`
 	// Deal is the same at two gateways that have divided the fleet alike.
 	Deal uint32 `json:"deal,omitempty"`
-	// Opinions are a gateway's. They are nil until it has had time to try every stage.
+	// Opinions are in the record only of a gateway of ea9b975e. Use OpinionsOf.
 	Opinions *Opinions `json:"opinions,omitempty"`
 }
 

@@ -13,3 +13,5 @@
 **What is left.** One run had 200 stages and three gateways on two cores of a busy host. It had no failover and no repeated step, but its longest wait was 9.3 s with the pause, against 2.2 s before it. That is not traced. It copied 4.4 million positions, so standbys that are made again are the next thing to look at. The tester's own size was not run again.
 
 With 200 stages and four gateways on three cores, it shows too: 11 s with the pauses, against 1.9 s before them.
+
+**With [the lock's queues](../the-lock.md) and the other changes since ea9b975e,** the tester's size ran three times on a quiet host, beside ea9b975e. That release waited 19.3 and 14.1 s, and once failed the set-up. The new one passed once, with 7.8 s against 1.9 s before any pause, and 115 waits over 5 s. Twice it failed the set-up, with waits of 3.6 and 4.6 s in the first 20 s. A likely cause is the new book of answers, whose writing then cost every idle stage 1.6% of a core. The simulator does not show the issue: its worst extra wait is 3.2 s.
