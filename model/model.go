@@ -129,7 +129,7 @@ func (s Spec) OutBytes(stage int) int {
 	return s.ActivationBytes
 }
 
-// Engine runs one stage. baton calls an engine and its states from one goroutine at a time.
+// Engine runs one stage. baton calls an engine and its states from one goroutine at a time, unless it is [Overlapping].
 //
 // Before a stage takes requests, it warms its engine up with a few calls on made-up input, which
 // may take any time and may fail. Unless the model is [Spec.Inexact], more come between requests, for

@@ -43,15 +43,15 @@ func timeToProtect(t *testing.T, change ...func(*setup)) (took, gap time.Duratio
 
 func TestACopyIsRemadeBesideTheCallsAtTheNetworksRate(t *testing.T) {
 	t.Parallel()
-	if took, gap := timeToProtect(t, overlapping); took > 700*time.Millisecond || gap > 110*time.Millisecond {
-		t.Error("want at most 700 ms, and 110 ms")
+	if took, gap := timeToProtect(t, overlapping); took > 550*time.Millisecond || gap > 110*time.Millisecond {
+		t.Error("want at most 550 ms, and 110 ms")
 	}
 }
 
 func TestACopyIsRemadeBetweenTheCallsOfAnEngineThatCannotOverlap(t *testing.T) {
 	t.Parallel()
-	if took, gap := timeToProtect(t); took > 2*time.Second || gap > 140*time.Millisecond {
-		t.Error("want at most 2 s, and 140 ms")
+	if took, gap := timeToProtect(t); took > 1200*time.Millisecond || gap > 140*time.Millisecond {
+		t.Error("want at most 1.2 s, and 140 ms")
 	}
 }
 
