@@ -81,6 +81,8 @@ type Holder struct {
 
 	Verdict Verdict
 	Reason  string
+	// Unwell means that it has lately been found slow. It may be Serving all the same, if its peers have no room for its work.
+	Unwell bool
 	// Barred is the reason for that verdict, or "".
 	Barred string
 	// ServingSince is when the holder last came back, with nothing to do. Package placement may put it earlier.
@@ -92,10 +94,11 @@ type Holder struct {
 
 	domain             *domain
 	permit, answerTime time.Duration
+	heartbeat          heartbeat
 	quickest           time.Duration // see Queueing
 	silence
-	// unanswered is how long a poll has been out while the gateway was awake. A report does not end
-	// that if the holder has not got the poll.
+	// unanswered is how long a heartbeat or an answer has been due while the gateway was awake. A report does
+	// not end that if the holder has not got the poll.
 	unanswered                        time.Duration
 	deadLinks                         []*deadLink // that it reports
 	isolatedUntil                     clock.Time
@@ -114,6 +117,7 @@ type domain struct {
 	inquiry           *inquiry   // the latest
 	timedAt           clock.Time // when it last sent a heartbeat, or answered a poll for another's sake
 	stalledUntil      clock.Time // see getsMoreCPU
+	withheld          withheld
 	pauses            pauses
 	lateness          lateness
 	loss              lossRate
@@ -162,6 +166,7 @@ type Detector struct {
 
 	watched           int // holders that run the gateway's work
 	judgedAt          clock.Time
+	heardByLook       clock.Time // the latest report before judgedAt
 	touch             touch
 	anyone, elsewhere contact    // with any machine, and with any but the gateway's own
 	candidatesAt      clock.Time // see pollCandidates
@@ -239,6 +244,7 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	h.Report = *report
 	d.judgeReturn(h, now)
 	h.permit, h.answerTime = d.choosePermit(h)
+	h.heartbeat = d.chooseBeat(h)
 	d.noteStrain(h, now)
 	d.noteLinks(h, now)
 	d.noteMeeting(h, now)
@@ -252,6 +258,7 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	h.NoteDrain(report.Draining)
 	h.silence = silence{}
 	d.judgeSpeed(h, now)
+	d.judgeWithheld(h, now)
 	d.judgeNetwork(h, now)
 	d.judgeLease(h, now)
 	d.decide(h, now)
@@ -266,7 +273,7 @@ func (d *Detector) Judge(now clock.Time) (late bool) {
 		watched += min(h.Link.Running(), 1)
 	}
 	d.judgeTouch(now)
-	d.watched, d.judgedAt = watched, now
+	d.watched, d.judgedAt, d.heardByLook = watched, now, d.anyone.last
 	d.watchProbations(now)
 	d.countStrain(now)
 	for _, h := range d.holders {
@@ -294,6 +301,7 @@ func (d *Detector) decide(h *Holder, now clock.Time) {
 		h.leftUntil = 0 // it is needed after all, and its work must not go back and forth
 	}
 	h.Verdict, h.Reason = d.verdict(h, now)
+	h.Unwell = now < h.slowUntil
 	if h.Verdict == Slow && !h.knownSlow {
 		d.config.Logger.Warn("moving work off a slow stage", "stage", h.Name, "wait_for_core", h.Report.CPUWait, "call", h.Report.RecentTime)
 	}
