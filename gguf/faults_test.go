@@ -25,8 +25,8 @@ import (
 
 // chats are long, so that a fault early in one finds it running.
 var chats = []string{
-	`"temperature":0,"ignore_eos":true,"max_tokens":600`,
-	`"seed":1,"ignore_eos":true,"max_tokens":600,"top_p":0.9,"frequency_penalty":0.5,"repetition_penalty":1.1,"logprobs":true,"top_logprobs":2`,
+	`"temperature":0,"ignore_eos":true,"max_tokens":2000`,
+	`"seed":1,"ignore_eos":true,"max_tokens":2000,"top_p":0.9,"frequency_penalty":0.5,"repetition_penalty":1.1,"logprobs":true,"top_logprobs":2`,
 	`"seed":2,"n":2,"response_format":{"type":"json_schema","json_schema":{"name":"ages","schema":{"type":"array","minItems":150,"maxItems":150,` +
 		`"items":{"type":"integer","minimum":10,"maximum":99}}}}`,
 	`"seed":3,"tool_choice":{"type":"function","function":{"name":"save"}},"tools":[{"type":"function","function":{"name":"save","parameters":` +
@@ -47,6 +47,10 @@ func ask(ctx context.Context, url, fields string, each func(events int)) (a answ
 		return a, err
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusTooManyRequests { // a busy machine may make a burst look too large
+		time.Sleep(50 * time.Millisecond)
+		return ask(ctx, url, fields, each)
+	}
 	if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(response.Body)
 		return a, fmt.Errorf("%s: %s", response.Status, text)
@@ -117,6 +121,7 @@ func startProxy(t *testing.T, gateways []string) (url string) {
 const gateway = -1
 
 func TestAnswersKeepTheirBytesWhenAProcessIsLost(t *testing.T) {
+	var want []answer // from the first cluster, with each chat alone
 	for _, c := range []struct {
 		name, standby string
 		stage         int // or gateway
@@ -132,8 +137,7 @@ func TestAnswersKeepTheirBytesWhenAProcessIsLost(t *testing.T) {
 			defer cancel()
 			running, records := startCluster(t, c.standby)
 			url := running.URLs()[0]
-			var want []answer
-			for _, chat := range chats {
+			for _, chat := range chats[len(want):] {
 				alone, err := ask(ctx, url, chat, func(int) {})
 				must(t, err)
 				want = append(want, alone)
@@ -161,8 +165,9 @@ func TestAnswersKeepTheirBytesWhenAProcessIsLost(t *testing.T) {
 				})
 			}
 			begun.Wait()
+			victim := busiest(ctx, t, running, c.stage)
 			at := time.Now()
-			pid, err := running.Signal(busiest(t, running, c.stage), c.signal)
+			pid, err := running.Signal(victim, c.signal)
 			ended.Wait()
 			must(t, err)
 			if c.signal == syscall.SIGSTOP {
@@ -178,22 +183,20 @@ func TestAnswersKeepTheirBytesWhenAProcessIsLost(t *testing.T) {
 	}
 }
 
-func busiest(t *testing.T, running *cluster.Cluster, stage int) (name string) {
-	report, err := running.Status(t.Context())
-	most := 0
-	rows := slices.DeleteFunc(report.Endpoints, func(row status.Process) bool { return row.Stage != stage })
-	if stage == gateway {
-		rows = report.Gateways
-	}
-	for _, row := range rows {
-		if row.Live > most {
-			name, most = row.Name, row.Live
+// busiest waits for figures that show the chats running together, since a process reports only with its lease.
+func busiest(ctx context.Context, t *testing.T, running *cluster.Cluster, stage int) string {
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(10 * time.Millisecond) {
+		report, _ := running.Status(ctx) // it is tried again
+		rows := slices.DeleteFunc(report.Endpoints, func(row status.Process) bool { return row.Stage != stage })
+		if stage == gateway {
+			rows = report.Gateways
+		}
+		if len(rows) == 2 && rows[0].Live+rows[1].Live >= len(chats) {
+			return slices.MaxFunc(rows, func(a, b status.Process) int { return a.Live - b.Live }).Name
 		}
 	}
-	if most == 0 {
-		t.Errorf("none of %+v is at work: %v", rows, err)
-	}
-	return name
+	t.Error("the chats were never seen running together")
+	return ""
 }
 
 // The weights are random, so only a grammar can make these replies valid.
