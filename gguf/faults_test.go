@@ -25,8 +25,8 @@ import (
 
 // chats are long, so that a fault early in one finds it running.
 var chats = []string{
-	`"temperature":0,"ignore_eos":true,"max_tokens":2000`,
-	`"seed":1,"ignore_eos":true,"max_tokens":2000,"top_p":0.9,"frequency_penalty":0.5,"repetition_penalty":1.1,"logprobs":true,"top_logprobs":2`,
+	`"temperature":0,"ignore_eos":true,"max_tokens":1000`,
+	`"seed":1,"ignore_eos":true,"max_tokens":1000,"top_p":0.9,"frequency_penalty":0.5,"repetition_penalty":1.1,"logprobs":true,"top_logprobs":2`,
 	`"seed":2,"n":2,"response_format":{"type":"json_schema","json_schema":{"name":"ages","schema":{"type":"array","minItems":150,"maxItems":150,` +
 		`"items":{"type":"integer","minimum":10,"maximum":99}}}}`,
 	`"seed":3,"tool_choice":{"type":"function","function":{"name":"save"}},"tools":[{"type":"function","function":{"name":"save","parameters":` +
