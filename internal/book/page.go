@@ -82,6 +82,9 @@ func (p Page) Blank() bool { return len(p.Answers) == 0 }
 func (p Page) Right() uint64 { return p.right().Digest }
 
 func (p Page) right() Answer {
+	if len(p.Answers) == 1 {
+		return p.Answers[0]
+	}
 	for _, a := range p.Answers {
 		if !slices.ContainsFunc(p.Answers, func(other Answer) bool { return other != a && !a.beats(other) }) {
 			return a
@@ -100,7 +103,7 @@ func (p Page) answer(digest uint64) Answer {
 // Tied reports whether the page has several answers, and none with more backing than every other.
 func (p Page) Tied() bool {
 	right := p.right()
-	return slices.ContainsFunc(p.Answers, func(other Answer) bool { return other != right && !right.outnumbers(other.Backing) })
+	return len(p.Answers) > 1 && slices.ContainsFunc(p.Answers, func(other Answer) bool { return other != right && !right.outnumbers(other.Backing) })
 }
 
 // Final reports whether the page takes no more signatures.

@@ -18,8 +18,10 @@ import (
 const (
 	// reviewEvery spaces out the looks at a stage that waits for a silent holder, of which no news may ever come.
 	reviewEvery = 100 * time.Millisecond
-	// writers is how many holders of a stage draft pages, in a fleet of any size. They are the eldest.
-	writers = 3
+	// shareEvery spaces out news of a book's growth, which every gateway sends to every holder.
+	shareEvery = 500 * time.Millisecond
+	// writers is how many holders of a stage draft pages and sign each other's, in a fleet of any size.
+	writers = book.Quorum
 )
 
 // stageBook is a book, and what the gateway still has to do about it.
@@ -33,6 +35,7 @@ type stageBook struct {
 
 	caught       bool // see Config.BookCaught
 	due, waiting bool
+	sharedAt     clock.Time
 	reviewedAt   clock.Time
 }
 
@@ -111,10 +114,13 @@ func (b *stageBook) sum() uint64 {
 	return b.summed
 }
 
+// decisive reports whether a holder's standing may hang on a page, even if nobody has just answered it.
+func decisive(p book.Page) bool { return p.Seed == book.FirstSeed || p.Caught || len(p.Answers) != 1 }
+
 // inQuestion returns the pages by which a holder's standing could now change.
 func (b *stageBook) inQuestion() (pages []book.Page) {
 	for _, p := range b.Pages {
-		if p.Seed == book.FirstSeed || p.Caught || len(p.Answers) != 1 || b.touched[p.Seed] {
+		if decisive(p) || b.touched[p.Seed] {
 			pages = append(pages, p)
 		}
 	}
@@ -209,9 +215,16 @@ func (s *Gateway) refused(l *listing) bool {
 
 func (s *Gateway) shareNews(b *stageBook, holders []*listing, now clock.Time) {
 	news, exists := b.Since(b.shared)
-	b.shared = b.Book
+	if !exists {
+		return
+	}
+	if b.Edition == b.shared.Edition && now-b.sharedAt < shareEvery && !slices.ContainsFunc(news.Pages, decisive) {
+		b.waiting = true
+		return
+	}
+	b.shared, b.sharedAt = b.Book, now
 	for _, l := range holders {
-		if exists && l.conduct.greeted {
+		if l.conduct.greeted {
 			s.Advise(&l.peer, &wire.Pages{Book: news}, now)
 		}
 	}
@@ -225,7 +238,16 @@ func (s *Gateway) askForDrafts(b *stageBook, holders []*listing, now clock.Time)
 	fit := slices.DeleteFunc(holders, func(l *listing) bool {
 		return !l.admitted() || l.conduct.answers[book.FirstSeed] == 0 || l.Leaving || l.Foreign
 	})
-	for _, l := range fit[:min(len(fit), writers)] {
+	var chosen []*listing
+	for _, neighbours := range []bool{false, true} { // only other machines make a page final
+		for _, l := range fit {
+			taken := func(other *listing) bool { return other == l || other.Host == l.Host && !neighbours }
+			if len(chosen) < writers && !slices.ContainsFunc(chosen, taken) {
+				chosen = append(chosen, l)
+			}
+		}
+	}
+	for _, l := range chosen {
 		if !l.conduct.drafts {
 			l.conduct.drafts = true
 			s.Advise(&l.peer, &wire.Draft{}, now)

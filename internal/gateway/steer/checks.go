@@ -123,17 +123,19 @@ func (b *stageBook) takeAnswers(l *listing, m *wire.Answers) {
 }
 
 // takeFailure is for a holder that has failed on a page, and may have been wrong at any time since that was written.
-// The later pages that only such holders have signed would keep sound ones out.
 func (s *Gateway) takeFailure(l *listing, seed uint64) {
 	l.conduct.failed = true
-	b, holders := s.checks.bookOf(l), s.column(l.Stage)
+	b := s.checks.bookOf(l)
 	b.catch(seed)
+	b.eraseAfter(seed, slices.DeleteFunc(s.column(l.Stage), func(peer *listing) bool { return !peer.conduct.failed }))
+}
+
+// eraseAfter erases the later pages that only some wrong holders have signed, which would keep sound ones out.
+func (b *stageBook) eraseAfter(seed uint64, wrong []*listing) {
 	b.update(b.Erase(func(p book.Page) bool {
 		var signatures []book.Signature
-		for _, peer := range holders {
-			if peer.conduct.failed {
-				signatures = append(signatures, book.Signature{Host: peer.Host, Digest: peer.conduct.answers[p.Seed]})
-			}
+		for _, l := range wrong {
+			signatures = append(signatures, book.Signature{Host: l.Host, Digest: l.conduct.answers[p.Seed]})
 		}
 		return p.Seed > seed && p.RestsOn(signatures)
 	}))

@@ -127,6 +127,7 @@ func (s *Gateway) judgeAdmitted(l *listing, pages []book.Page, peers []*listing,
 		s.bar(l, "", now)
 	case page.Right() != 0 && s.hasLost(l, page, peers, now):
 		s.convict(l, now)
+		s.checks.books[l.Stage].eraseAfter(book.FirstSeed, []*listing{l})
 	default:
 		s.bar(l, "it disagrees with a peer, and no other machine has settled that yet", now)
 	}

@@ -15,6 +15,7 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/book"
 	"fernhollow.example/baton/internal/book/keeper"
+	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/roster"
 )
 
@@ -81,19 +82,35 @@ func Show(ctx context.Context, store directory.BookStore, stages []Stage, out io
 	return table.Flush()
 }
 
-// Clear clears no book while the processes of one of the stages disagree. Whichever had more machines would win.
-func Clear(ctx context.Context, store directory.BookStore, stages []Stage, out io.Writer) error {
+// Clear clears the books of the stages whose processes are all shut out, and agree with each other. Any other book
+// is what keeps wrong machines out: once it was cleared, whichever side had more machines would win.
+func Clear(ctx context.Context, store directory.BookStore, stages []Stage, report status.Report, out io.Writer) error {
 	if first, last := stages[0].Version, stages[len(stages)-1].Version; first != last {
 		return fmt.Errorf("several model versions run, such as %s and %s: give --version", first, last)
 	}
+	shutOut := map[string]bool{}
+	for _, p := range report.Endpoints {
+		shutOut[p.Name] = p.State == status.Broken
+	}
+	stages = slices.DeleteFunc(slices.Clone(stages), func(s Stage) bool {
+		return !slices.ContainsFunc(s.processes, func(p process) bool { return shutOut[p.name] })
+	})
+	if len(stages) == 0 {
+		return errors.New(`nothing is cleared, since "baton status" shows no such stage as broken`)
+	}
 	for _, s := range stages {
 		one := s.processes[0]
-		if at := slices.IndexFunc(s.processes, func(p process) bool { return p.first != one.first }); at >= 0 {
+		if at := slices.IndexFunc(s.processes, func(p process) bool { return p.first != one.first || shutOut[p.name] != shutOut[one.name] }); at >= 0 {
 			other := s.processes[at]
-			return fmt.Errorf("nothing is cleared, since %s on %s and %s on %s compute different results: first stop those that are wrong or old",
+			return fmt.Errorf("nothing is cleared, since %s on %s and %s on %s may compute different results: first stop those that are wrong or old, or give another --stage",
 				one.name, one.host, other.name, other.host)
 		}
 	}
+	return ClearAll(ctx, store, stages, out)
+}
+
+// ClearAll clears the stages' books, whatever their processes compute.
+func ClearAll(ctx context.Context, store directory.BookStore, stages []Stage, out io.Writer) error {
 	for _, s := range stages {
 		if err := keeper.Clear(ctx, store, s.Version, s.Number, time.Now()); err != nil {
 			return fmt.Errorf("the book of %v may or may not be cleared: %w", s, err)

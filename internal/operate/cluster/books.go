@@ -18,7 +18,7 @@ func (c *Cluster) clearBooks(ctx context.Context) {
 	defer directory.Close()
 	stages, err := books.Running(ctx, directory, "", nil)
 	if err == nil {
-		err = books.Clear(ctx, directory, stages, io.Discard)
+		err = books.ClearAll(ctx, directory, stages, io.Discard)
 	}
 	if err != nil && !errors.Is(err, books.ErrNoStage) && ctx.Err() == nil {
 		c.config.Logger.Warn("stages are held to the last run's books of answers", "error", err)

@@ -23,8 +23,9 @@ const (
 	probeBurst = 8
 	// headStart is the engine's time for checks before its first request. Later ones may run as far ahead of their share.
 	headStart = 50 * time.Millisecond
-	// A quick engine is checked at most every minCheckEvery, or every minWriteEvery while the book is being written.
-	minCheckEvery, minWriteEvery = time.Second, 50 * time.Millisecond
+	// A quick engine is checked at most every minCheckEvery, or every minWriteEvery while it writes the book.
+	// Each check also wakes the process, which counts where many stages share their cores.
+	minCheckEvery, minWriteEvery = 1500 * time.Millisecond, 100 * time.Millisecond
 	// maxIdle is the longest that an engine goes with no call. Only a call shows that it is no longer slow.
 	maxIdle = 20 * time.Second
 )
@@ -104,7 +105,7 @@ func (h *Holder) beginDueCheck(now clock.Time) {
 func (p *probes) mostCharge() time.Duration { return 2 * p.quickest }
 
 // mostDebt is how far paidAt may lie ahead when a check is taken on.
-func (p *probes) mostDebt() time.Duration { return probeBurst * probeShare * p.took }
+func (p *probes) mostDebt() time.Duration { return probeShare * (max(headStart, probeBurst/2*p.took) + probeBurst/2*p.took) }
 
 // noteCall takes the time of a request's call. No probe needs more than one such call for each position.
 func (p *probes) noteCall(took time.Duration, now clock.Time) {

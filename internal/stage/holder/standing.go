@@ -72,38 +72,43 @@ func (h *Holder) takeCheckOrder(s *link.Session, message wire.Message, now clock
 	if sheet == nil {
 		return codec.ErrMalformed
 	}
+	news := true
 	switch m := message.(type) {
 	case *wire.Ruling:
 		if m.Standing > wire.Admitted {
 			return codec.ErrMalformed
 		}
+		news = m.Standing > h.judgement.standing
 		h.setStanding(m.Standing, now)
 	case *wire.Pages:
 		if !m.Book.Valid() {
 			return codec.ErrMalformed
 		}
-		h.takePages(s, m)
+		news = h.takePages(s, m)
 	case *wire.Draft:
-		sheet.Draft()
+		news = sheet.Draft()
 	case *wire.Check:
 		h.takeCheck(s, m, now)
 	}
-	h.actOnSheet(now)
+	if news {
+		h.actOnSheet(now)
+	}
 	return nil
 }
 
-func (h *Holder) takePages(s *link.Session, m *wire.Pages) {
+func (h *Holder) takePages(s *link.Session, m *wire.Pages) (news bool) {
 	sheet := h.judgement.sheet
-	sheet.Learn(m)
+	news = sheet.Learn(m)
 	// The owner has had no answer to a page that was final, and needs one if that has caught a process since.
 	urgent := slices.DeleteFunc(slices.Clone(m.Book.Pages), func(p book.Page) bool { return !p.Urgent() })
-	if answers := sheet.Answers(urgent); len(answers.List) > 0 {
-		h.coder.Send(s, answers)
+	if len(urgent) > 0 {
+		h.coder.Send(s, sheet.Answers(urgent))
 	}
 	if m.Whole {
 		lacking, _ := sheet.Book().Since(m.Book)
 		h.coder.Send(s, &wire.Pages{Book: lacking, Whole: true})
 	}
+	return news
 }
 
 // actOnSheet tells owners the engine's new answers. It needs no owner to stop an engine that is beyond doubt wrong.

@@ -25,10 +25,10 @@ type Need int
 // The needs, the least first.
 const (
 	None    Need = iota
-	Routine      // the book is complete, and its pages are checked in turn
-	Writing      // the book lacks pages, or this process's signature
+	Routine      // pages are checked in turn
+	Writing      // the process is one of those that write the book
 	Urgent       // some process waits for the answer
-	Dissent      // the engine has contradicted the book, which must be cleared up whatever it costs
+	Dissent      // there is a dispute, which must be cleared up whatever it costs
 )
 
 // Sheet is one process's copy of the book, and its own answers.
@@ -72,8 +72,11 @@ func New(first uint64, entry int, random *rand.Rand) *Sheet {
 // Book returns the process's copy.
 func (s *Sheet) Book() book.Book { return s.book }
 
-// Learn takes a gateway's book, or a part of it.
-func (s *Sheet) Learn(m *wire.Pages) {
+// Learn takes a gateway's book, or a part of it, and reports whether that was news. Most gateways send the same.
+func (s *Sheet) Learn(m *wire.Pages) (news bool) {
+	if _, news = m.Book.Since(s.book); !news && (s.hasBook || !m.Whole) {
+		return false
+	}
 	edition := s.book.Edition
 	for _, p := range m.Book.Pages {
 		if p.Caught && !m.Whole && !s.book.Page(p.Seed).Caught {
@@ -84,13 +87,17 @@ func (s *Sheet) Learn(m *wire.Pages) {
 	if s.book.Edition != edition || len(s.own) > 2*book.MaxPages {
 		maps.DeleteFunc(s.own, func(seed, _ uint64) bool { return seed != book.FirstSeed && !s.book.Has(seed) })
 	}
+	return true
 }
 
-// Draft has the process write one batch of new pages.
-func (s *Sheet) Draft() { s.drafting = true }
+// Draft has the process write one batch of new pages, and reports whether it was not doing that already.
+func (s *Sheet) Draft() (news bool) {
+	news, s.drafting = !s.drafting, true
+	return news
+}
 
 // Admit ends the entry.
-func (s *Sheet) Admit() { s.entry, s.admitted = 0, true }
+func (s *Sheet) Admit() { s.admitted = true }
 
 func (s *Sheet) refuted(p book.Page) bool { return p.Refutes(s.own[p.Seed]) }
 
@@ -101,7 +108,13 @@ func (s *Sheet) untried(p book.Page) bool {
 
 func (s *Sheet) unanswered(p book.Page) bool { return s.own[p.Seed] == 0 }
 
-func (s *Sheet) isForEntry(book.Page) bool { return s.entry > 0 }
+// nextForEntry has a newcomer answer every page, if a fault has been found on one that nobody has signed since.
+func (s *Sheet) nextForEntry() uint64 {
+	if s.admitted || s.entry <= 0 && s.first(caught, book.Page.Blank) == 0 {
+		return 0
+	}
+	return s.first(s.untried, func(p book.Page) bool { return !p.Blank() })
+}
 
 // first returns the seed of the oldest page for which both conditions hold, or 0.
 func (s *Sheet) first(one, other func(book.Page) bool) uint64 {
@@ -111,6 +124,8 @@ func (s *Sheet) first(one, other func(book.Page) bool) uint64 {
 	return 0
 }
 
+func caught(p book.Page) bool { return p.Caught }
+
 func open(p book.Page) bool { return !p.Final() }
 
 // Next returns the input that the engine should compute.
@@ -118,8 +133,8 @@ func (s *Sheet) Next() (seed uint64, need Need) {
 	if s.failed != 0 {
 		return 0, None
 	}
-	if s.trial.Seed != 0 {
-		return s.nextOfTrial()
+	if s.pressed() {
+		return s.nextOfTrial(), Dissent
 	}
 	// A process that contradicts the book only helps to settle ties. Or a wrong pair of machines could go on to
 	// outnumber the writer of a page that is too new to have other signatures.
@@ -130,12 +145,16 @@ func (s *Sheet) Next() (seed uint64, need Need) {
 		}
 		return seed, Urgent
 	}
-	caught := func(p book.Page) bool { return p.Caught }
-	if seed = cmp.Or(s.again, s.first(caught, s.untried), s.first(book.Page.Tied, s.untried), s.first(s.isForEntry, s.untried)); seed != 0 {
+	if seed = cmp.Or(s.again, s.first(caught, s.untried), s.first(book.Page.Tied, s.untried), s.nextForEntry()); seed != 0 {
 		return seed, Urgent
 	}
-	if seed = s.first(open, s.untried); seed != 0 {
+	if s.trial.Seed != 0 {
+		return s.nextOfTrial(), Writing
+	}
+	if seed = s.first(open, s.untried); seed != 0 && s.drafting {
 		return seed, Writing
+	} else if seed != 0 { // the writers' signatures are enough, so the rest of a large fleet need not hurry
+		return seed, Routine
 	}
 	switch owed := s.first(book.Page.Urgent, s.unanswered); {
 	case s.drafting && !s.book.Full():
@@ -152,14 +171,14 @@ func (s *Sheet) dissents() bool {
 	return s.trial.changed || s.book.Page(s.trial.Seed).Refutes(s.trial.Digest)
 }
 
-func (s *Sheet) nextOfTrial() (seed uint64, need Need) {
-	if seed, need = s.trial.Seed, Dissent; !s.dissents() {
-		need = Writing
+// pressed reports whether others wait for the trial's outcome. Any other trial gives way to urgent pages.
+func (s *Sheet) pressed() bool { return s.dissents() || s.book.Page(s.trial.Seed).Urgent() }
+
+func (s *Sheet) nextOfTrial() (seed uint64) {
+	if s.trial.known > 0 {
+		seed = s.Known()
 	}
-	if s.trial.known <= 0 {
-		return seed, need
-	}
-	return cmp.Or(s.Known(), seed), need
+	return cmp.Or(seed, s.trial.Seed)
 }
 
 // Known returns an input whose answer is beyond dispute for this process, or 0 if there is none.

@@ -41,7 +41,7 @@ func TestAFleetOfAnySizeWritesItsBookOnce(t *testing.T) {
 	for _, shape := range [][2]int{{1, 1}, {3, 2}, {48, 12}} {
 		t.Run(fmt.Sprint(shape), func(t *testing.T) {
 			s := newChecked(t, shape[0], oneCheckedStage, quickEngines, func(s *setup) { s.gateways, s.cellSize = shape[1], cells.Size{Stages: 12, Peers: 12, Gateways: 3} })
-			s.runFor(time.Minute)
+			s.runFor(2 * time.Minute)
 			stored, err := keeper.Stored(t.Context(), &s.directory.books, s.gateway().info.Model, 0)
 			unsigned := func(p book.Page) bool { return shape[0] >= book.Quorum && !p.Final() }
 			s.expect(err == nil && stored.Full() && !slices.ContainsFunc(stored.Pages, unsigned), "the directory has %d pages: %v", len(stored.Pages), err)
@@ -70,7 +70,7 @@ func TestAnyOneCopyOfTheBookKeepsAWrongMachineOut(t *testing.T) {
 	for _, survivor := range []string{"the directory", "a folder", "a stage", "a gateway"} {
 		t.Run(survivor, func(t *testing.T) {
 			d := &dispute{script: newChecked(t, 1, oneCheckedStage, quickEngines)}
-			d.runFor(10 * time.Second)
+			d.runFor(20 * time.Second)
 			sound, gateway := d.processes[0], d.gateway()
 			d.spoilPages(9, d.book().Pages[20])
 			if survivor != "a stage" {
@@ -157,7 +157,7 @@ func (s *script) hasPage(seed uint32) bool {
 // The flaw shows on no input that the newcomer has computed before its record is written.
 func TestANewcomerAnswersPagesBeforeItGetsWork(t *testing.T) {
 	s := newChecked(t, 3, oneCheckedStage, quickEngines)
-	s.runFor(10 * time.Second)
+	s.runFor(someWriting)
 	s.spoilPages(9, s.book().Pages[100])
 	bad := s.joinChecked(9, false)
 	s.expectService()

@@ -111,7 +111,7 @@ var checksMutants = []policyMutant{
 		{"gateway/steer/standings.go", " && c.pages >= b.inherited", ""},
 	}},
 	{"a newcomer's head start", "TestANewcomerAnswersPagesBeforeItGetsWork", []patch{
-		{"stage/selfcheck/selfcheck.go", "return s.entry > 0", "return false"},
+		{"stage/selfcheck/selfcheck.go", "s.admitted || s.entry <= 0", "s.admitted || true"},
 	}},
 	{"a restart answers the page that caught it", "TestARestartMustAnswerThePageThatCaughtIt", []patch{
 		{"gateway/steer/checks.go", "b.catch(seed)", ""},

@@ -146,3 +146,17 @@ func TestKnownAConvictionRepeatsStepsAtLaterStages(t *testing.T) {
 	s.awaitRightAnswer(c)
 	known.Fails(t, "conviction-redoes-later-stages", atMost("steps that ran again at the last stage", s.stepsAt(c, 1)-c.positions(), 0))
 }
+
+// The last stage has a result that the client never saw, and hands nothing back until its input has come again.
+func TestKnownAConvictionStallsAResumeThatHasSeenNoToken(t *testing.T) {
+	s := newChecked(t, 3, func(s *setup) { s.stages, s.stepDelay = 3, 100*time.Millisecond })
+	c := s.request(20, 20)
+	s.awaitTokens(c, 1)
+	c.hangUp(time.Second)
+	c.request.Seen = nil
+	c.connect()
+	s.await("a route", func() bool { return c.stream.route != nil })
+	s.convict(s.at(c, 1))
+	s.awaitClients()
+	known.Fails(t, "conviction-stalls-resume", c.err)
+}

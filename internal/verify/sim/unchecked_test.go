@@ -25,9 +25,9 @@ func TestNoPrefixOutlivesAMachineThatWentWrongAfterItsLastCheck(t *testing.T) {
 		for _, tokens := range []int{30, 1000} {
 			t.Run(fmt.Sprint(name, tokens), func(t *testing.T) {
 				s := newChecked(t, 2, standbys, cachesForLong, func(s *setup) { s.cost, s.stepDelay = 400*time.Microsecond, time.Millisecond })
-				s.runFor(5 * time.Minute) // the book is then written, and checks are a second apart
+				s.runFor(5 * time.Minute) // the book is then written, and checks are 1.5 s apart
 				s.awaitCheck(s.processes[s.stages])
-				for i, began := 0, time.Duration(0); s.now-began > 520*time.Millisecond; i++ { // until both are far from their next
+				for i, began := 0, time.Duration(0); s.now-began > 770*time.Millisecond; i++ { // until both are far from their next
 					began = s.now
 					s.awaitCheck(s.processes[i%2*s.stages])
 				}
