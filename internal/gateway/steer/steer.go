@@ -112,7 +112,7 @@ type Gateway struct {
 	restUntil        clock.Time // see Ticked
 	revoking         bool       // health advised that at the latest look
 	exposed          int
-	visits           int
+	effort           Effort
 }
 
 // round is one pass over all generations.
@@ -164,6 +164,7 @@ func (s *Gateway) Tick(now clock.Time) {
 	s.Relay.Tick(now)
 	due := now >= s.lookAt() || s.revoking && now >= s.Owner.Deadline() // no holder loses its work on an old verdict
 	if due {
+		s.effort.Looked += len(s.view.listed)
 		s.tendScope(now)
 		s.tendUnrouted(now)
 		s.lookAtHolders(now)
@@ -227,9 +228,6 @@ func (s *Gateway) noteChange(g *owner.Generation) {
 }
 
 func (s *Gateway) tickBy(at, now clock.Time) { s.tickAt = min(s.tickAt, max(at, now)) }
-
-// Visits is how often the gateway has gone through a generation's route, which is most of its policy's work.
-func (s *Gateway) Visits() int { return s.visits }
 
 // Settled reports whether every listed holder has answered, and none is about to be admitted.
 func (s *Gateway) Settled() bool {

@@ -10,6 +10,10 @@ import (
 	"fernhollow.example/baton/internal/wire"
 )
 
+// bulkWindows is how many times Config.Window a prompt may have sent ahead, if there is the memory. A write or a
+// credit costs the kernel as much as 100 KiB of data does, so they should be few.
+const bulkWindows = 4
+
 // read points a binding at a source, or at none.
 func (h *Holder) read(b *binding, source wire.Source, now clock.Time) {
 	if source.Binding != 0 && source.Binding == b.in.Source {
@@ -42,7 +46,11 @@ func (h *Holder) window(b *binding) int {
 	if b.role == wire.Copying {
 		// Its source exports for about a quarter of a call at a time. A holder of standbys alone has made no call yet.
 		exports := max(h.costs.Run.Of(0), h.config.WarmUpCall) / ByteTime
-		bytes := max(4*h.config.Window, min(int(exports), int(h.buffers())))
+		room := h.buffers()
+		if !b.caughtUp {
+			room = h.ExportRoom()
+		}
+		bytes := max(4*h.config.Window, min(int(exports), int(room)))
 		if b.in.Link != nil { // credit is given by halves
 			onTheirWay := h.scheduler.CopyRate().BytesIn(pace.Span(b.in.Link.Quickest()))
 			bytes = h.scaled(bytes, min(2*onTheirWay, int(h.buffers())))
@@ -50,8 +58,12 @@ func (h *Holder) window(b *binding) int {
 		return max(bytes/h.copyBytes, 4)
 	}
 	window := h.leastWindow()
+	wanted := bulkWindows * window
 	if twoCalls := 2 * h.sliceSize(); twoCalls > window { // the next arrives while one runs
-		window = max(window, min(twoCalls+window, h.roomForInputs(b)))
+		wanted = max(wanted, twoCalls+window)
+	}
+	if 2*h.sliceSize() > window || b.target-b.log.Len() > window {
+		window = max(window, min(wanted, h.roomForInputs(b)))
 	}
 	if b.readsByOwner() {
 		window = min(window, max(detourWindows*h.leastWindow()/max(h.stats.Live, 1), 2))
@@ -79,7 +91,7 @@ func (h *Holder) grantStep(b *binding) int {
 	if b.role == wire.Copying {
 		return h.window(b) / 2
 	}
-	return min(h.window(b), h.leastWindow()) / 2
+	return min(h.window(b), bulkWindows*h.leastWindow()) / 2
 }
 
 // roomForInputs is how many a binding has memory for. They take what it has claimed for their own state and
