@@ -105,7 +105,9 @@ func (h *Holder) beginDueCheck(now clock.Time) {
 func (p *probes) mostCharge() time.Duration { return 2 * p.quickest }
 
 // mostDebt is how far paidAt may lie ahead when a check is taken on.
-func (p *probes) mostDebt() time.Duration { return probeShare * (max(headStart, probeBurst/2*p.took) + probeBurst/2*p.took) }
+func (p *probes) mostDebt() time.Duration {
+	return probeShare * (max(headStart, probeBurst/2*p.took) + probeBurst/2*p.took)
+}
 
 // noteCall takes the time of a request's call. No probe needs more than one such call for each position.
 func (p *probes) noteCall(took time.Duration, now clock.Time) {
