@@ -130,8 +130,8 @@ func (g *Generation) passed() int { return max(g.in.Cursor, g.left.passed) }
 func (o *Owner) leaveMemory(g *Generation, now clock.Time) {
 	id, left := g.id, leftState{passed: g.passed(), keys: o.nameForReturn(g), holders: g.whereabouts().Holders}
 	g.born = max(g.born, g.rival+1)
-	if left.passed > g.left.passed { // one that has gained nothing goes no further back
-		g.born = max(g.born, o.config.ClockStart+now)
+	if left.passed > g.left.passed { // its place in line is the time of its last progress
+		g.born = max(g.born, o.config.ClockStart+g.progressAt)
 	}
 	if left.passed > 0 {
 		g.tellReused()

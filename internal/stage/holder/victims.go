@@ -86,7 +86,8 @@ func (s shortfall) outranks(o occupant) bool {
 	case s.compare(o.seniority) < 0:
 		return o.use != starting
 	}
-	return o.use == served && s.waited > patience
+	// An older one that has itself gone longer without a token, as after a loss, keeps its turn.
+	return o.use == served && s.waited > max(patience, o.idle)
 }
 
 func totalBytes(occupants []occupant) (bytes int64) {

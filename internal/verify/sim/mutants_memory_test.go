@@ -26,7 +26,7 @@ var memoryMutants = []policyMutant{
 		{"stage/holder/victims.go", "return o.use == served && s.waited", "return false && s.waited"},
 	}},
 	{"back of the line", "TestOverfilledFleetsKeepThePromise", []patch{
-		{"gateway/owner/preemption.go", "o.config.ClockStart+now", "g.born"},
+		{"gateway/owner/preemption.go", "o.config.ClockStart+g.progressAt", "g.born"},
 	}},
 	{"tokens repay a rebuild", "TestStreamsWithSlowRebuildsDoNotCrawl", []patch{
 		{"stage/holder/service.go", "max(h.rebuildTime(b), s.prefill)", "h.rebuildTime(b)"},
