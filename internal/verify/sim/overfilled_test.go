@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/verify/known"
 )
 
@@ -59,18 +60,26 @@ func TestOverfilledFleetsKeepThePromise(t *testing.T) {
 func TestAnHeirWithNoRoomKeepsItsStateAndItsPlace(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{122, 129, 130, 341} {
-		if err := overfilled(t, seed).lateStreams(); err != nil {
+		s := overfilled(t, seed)
+		again := -s.stages * len(s.clients)
+		for _, e := range s.record {
+			if (e.Kind == record.Stepped || e.Kind == record.Rebuilt) && e.From == 0 {
+				again++
+			}
+		}
+		s.expect(again == 0, "seed %d: %d states were computed again from their start", seed, again)
+		if err := s.lateStreams(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
 }
 
-// In the first, three streams share the room of one, and a prefill has run seconds ahead of the stage that is full.
-// In the second, an heir takes the memory of a stream that has just returned. In the last, a resume's stages wait for memory one after another.
+// About one overfilled fleet in 15 that loses a stage shows this. There are several here, since a change of timing can mend any one.
+// In the last run, a resume's stages wait for memory one after another.
 func TestKnownALossInAnOverfilledFleetCanCostOverFiveSeconds(t *testing.T) {
 	t.Parallel()
 	var verdict error
-	for _, seed := range []uint64{17, 1017, 58} {
+	for _, seed := range []uint64{54, 137, 5022, 5101, 5189} {
 		verdict = errors.Join(verdict, overfilled(t, seed).lateStreams())
 	}
 	s := resumingRivals(t, 83)
