@@ -14,7 +14,7 @@ type machineShape struct {
 	Count           int     `json:"count"`  // stage machines, which share the replicas equally
 	Cores           int     `json:"cores"`  // 0, with no gateway_cores either, lets all machines share all cores
 	Spares          int     `json:"spares"` // more stage machines, off until they join
-	Layout          string  `json:"layout"` // packed: whole replicas, by --name; auto: by --stage
+	Layout          string  `json:"layout"` // packed: whole replicas, by --name; spread: each over neighbours; auto: by --stage
 	GatewayMachines int     `json:"gateway_machines"`
 	GatewayCores    int     `json:"gateway_cores"`
 	DirectoryCores  int     `json:"directory_cores"` // shared by the members' machines; 0 means 1
@@ -60,8 +60,8 @@ func (c clusterShape) validateMachines() error {
 		return errors.New("give machines both cores and gateway_cores, or no cores at all")
 	case max(m.Count+m.Spares, m.GatewayMachines) > 250:
 		return errors.New("at most 250 machines of a kind")
-	case m.Layout != "packed" && m.Layout != "auto":
-		return fmt.Errorf("unknown layout %q: packed or auto", m.Layout)
+	case !slices.Contains([]string{"packed", "spread", "auto"}, m.Layout):
+		return fmt.Errorf("unknown layout %q: packed, spread or auto", m.Layout)
 	case c.Replicas < m.Count || c.Replicas%m.Count != 0:
 		return fmt.Errorf("%d machines can't share %d replicas equally", m.Count, c.Replicas)
 	case c.Gateways < m.GatewayMachines:
