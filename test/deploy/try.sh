@@ -16,6 +16,7 @@ declare -A pids
 clean_up() {
 	local outcome=$? machine
 	exec 2>/dev/null # the shell would report each process that is killed
+	rm -f "$work/asking" # or the clients of under_load would go on for ever
 	for machine in front 1 2 3 4; do
 		ip netns pids "$prefix-$machine" | xargs -r kill -KILL || true
 		ip netns delete "$prefix-$machine" || true
@@ -170,7 +171,7 @@ add_and_remove_a_machine() {
 	await serving 16
 	launch moved 4 "$baton" stage --replace fake/r0/s2 --listen 10.0.0.4:0
 	await status_has 'fake/r0/s2 *serving.*machine4'
-	for name in $(on front "$baton" status --all | awk '/ machine4( |$)/ { print $1 }'); do
+	for name in $(on front "$baton" status --all | awk '/^fake.* machine4( |$)/ { print $1 }'); do
 		on front "$baton" drain "$name"
 	done
 	wait "${pids[moved]}"
