@@ -155,9 +155,10 @@ func (e *engine) note(step *model.Step, seed, now uint64) {
 }
 
 // harm does what a bad request asks for. Its top_k is HSOOOO: how, at which stage, and how far past its prompt.
+// A warm-up has a small one.
 func (e *engine) harm(step *model.Step, k int) error {
 	at := step.PromptLength - 1 + k%10000
-	if k == 0 || k/10000%10 != e.stage || at < step.Position || at >= step.Position+step.Count {
+	if k < 100000 || k/10000%10 != e.stage || at < step.Position || at >= step.Position+step.Count {
 		return nil
 	}
 	noteFailure(step.State.(*state).Seed)
