@@ -17,7 +17,7 @@ The others were argued, and not built.
 
 Streams have other connections than the pulse. If they have had no gap of 150 ms for a second, and then all stop for that long while the pulse does too, two connections would have had to stall in the same moment. A gateway with few, slow streams keeps the 350 ms, and has little to lose by it.
 
-The first version asked for a token in every tick of 50 ms. But a gateway's streams share few replicas, and so arrive in batches: one of two proxies missed the rule, and waited 400 ms.
+The first version asked for a token in every tick of 50 ms. But a gateway's streams share few replicas, and so arrive in batches: one of two proxies missed the rule, and waited 400 ms. With that version a gateway machine's loss in `zone-with-proxies` cost 621 ms, against a goal of 400. False cuts at 0.1 to 0.5% loss have not been counted on real processes.
 
 ## The risk
 

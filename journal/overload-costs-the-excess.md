@@ -16,6 +16,8 @@
 
 Gentler halving alone had been tried before, and had not helped.
 
+**The goal of 90% is not shown.** The 91% was a share of a first phase that the busy host had already overloaded. The whole workload, once on a machine of its own, gave 64%: 9,611 of 15,075 steps a second, and a worst extra wait of 356 ms. That machine's host withheld some CPU, and the gateway was full at 3,000 requests a second. An accepted request took about 320 µs on the busy host. At that cost, refusing the rest of 8,000 leaves room for about 2,400, which is 80% (arithmetic). So accepted requests must get cheaper too: the write of a stream's headers, apart from its first token, was 8% of the profile.
+
 ## At the proxy
 
 A proxy sent every request to a gateway, even while all their pulses said that they were full. Refusing on the pulses alone would be wrong: a full gateway still takes a key that has had less than its share, and a higher tier. So the proxy keeps a count for each key, model and tier. While no gateway is ready, it lets gateways refuse one request for each that they accept, and 20 a second more, and repeats their answer for the rest. In a test, a gateway got under 50 of 1,000 requests.

@@ -34,7 +34,7 @@ In the simulator's three cells of six stages, a retry asks 6 stages in place of 
 
 ## A bug that this found
 
-The simulator's random clients had never retried with a ticket. Once they did, ea9b975e ran steps twice in 6 of 4,000 seeds with cells. Cells lend each other stages, so a try's state can be in two of them, and a shared stage told one cell's search of the other's. The retry went to whichever cell had answered last. Preferring the cell with the longest results still failed 5 seeds. Now a search reports which stages have what, and the retry names them as a cursor would. All 4,000 pass.
+The simulator's random clients had never retried with a ticket. Once they did, ea9b975e ran steps twice in 6 of 4,000 seeds with cells. Cells lend each other stages, so a try's state can be in two of them, and a shared stage told one cell's search of the other's. The retry went to whichever cell had answered last. Preferring the cell with the longest results still failed 5 seeds. Now a search reports which stages have what, and the retry names them as a cursor would. All 4,000 pass. `make sim MODE=tickets` has such clients.
 
 ## What is left
 

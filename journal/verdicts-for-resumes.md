@@ -19,6 +19,8 @@ A verdict stands for three permits, which is how long a finding of witnesses is 
 
 In the simulator, two tokens of a resume took 162 ms just after a machine's loss, which is no wait at all. One and four seconds after it they took 271 and 242 ms, for the witness.
 
+On real processes, `zone-with-proxies` was run once, shortened to 52 s, with this change, the first of the quicker verdicts and the first version of [the proxy's quicker rule](noticing-a-silent-gateway.md). The zone's loss cost 786 ms, where ea9b975e had taken 1.9 and 2.3 s. The goal is 600.
+
 ## Which stages a stream may have used
 
 A gateway that looks for one resume's state in another cell lists that cell's stages, and every other resume then waited for them too. Now a resume whose cursor and last gateway are of this cell waits only for this cell.
