@@ -59,10 +59,10 @@ func TestAProxysStreamsAreNotRelayedBetweenCells(t *testing.T) {
 	front, err := proxy.NewServer(proxy.Config{URLs: urls, Logger: quiet})
 	must(t, err)
 	url := serveOnLoopback(t, front)
-	ids, err := json.Marshal(prompt(1, 300))
-	must(t, err)
-	// ask calls during after the first token.
+	// ask calls during after the first token. Each two users in turn have the same prompt.
 	ask := func(user, tokens int, during func()) {
+		ids, err := json.Marshal(prompt(1+user/2, 300))
+		must(t, err)
 		body := fmt.Sprintf(`{"model":%q,"prompt":%s,"max_tokens":%d,"ignore_eos":true,"seed":1,"stream":true,"user":"%d"}`, m.Spec().Name, ids, tokens, user)
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/v1/completions", strings.NewReader(body))
 		must(t, err)
@@ -98,5 +98,6 @@ func TestAProxysStreamsAreNotRelayedBetweenCells(t *testing.T) {
 			t.Fatal("no request was sent to the cell that had its prefix")
 		}
 		ask(user, 20, wantNoneRelayed)
+		time.Sleep(50 * time.Millisecond) // for the news of its prefix
 	}
 }
