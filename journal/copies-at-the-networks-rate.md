@@ -29,7 +29,7 @@ The rate stays beside the windows because a machine has up to 160 such links. Ev
 
 ## Each change by itself
 
-Simulated: 130 MB of state, calls of 100 ms and a round trip of 3 ms. The time is from the heir's first token until under 10 MB have no copy, so it is rounded up to a call. These rows were taken while a calm trip raised the rate by an eighth.
+Simulated: 130 MB of state, calls of 100 ms and a round trip of 3 ms. The time is from the heir's first token until under 10 MB have no copy, so it is rounded up to a call. The first four rows were taken while a calm trip raised the rate by an eighth.
 
 | | ms |
 | --- | --: |
@@ -38,14 +38,42 @@ Simulated: 130 MB of state, calls of 100 ms and a round trip of 3 ms. The time i
 | The window is fixed | 713 |
 | No side job, and exports of 16 MiB | 1,219 |
 | All, and the rate climbs by a quarter | 407 |
+| That, with a fixed window | 611 |
+| That, with no side job and borrowed memory | 710 |
 
-With 490 MB and no side job, exports of 16 MiB give 160 MB/s. With the borrowed memory they gave 480 MB/s. Simulated exports cost almost no time, so that run does not show the tokens' wait. It is bounded by the 50 ms, and was not measured on a real engine.
+With no side job, exports of 16 MiB allow 160 MB/s. With the borrowed memory, 490 MB went at 480 MB/s. Simulated exports cost almost no time, so that run does not show the tokens' wait. It is bounded by the 50 ms, and was not measured on a real engine.
 
 ## Real processes
 
-Machines are network namespaces with two cores each, no disk, and cables of 10 Gbit/s. A stream has 120,000 positions of 8 KiB, and the round trip is about 2.6 ms.
+These ran on 32 quiet cores, ea9b975e and the new build in turn, on three new seeds. Machines are network namespaces with two cores each, no disk, and cables of 10 Gbit/s. Two or three workloads ran side by side on cores of their own. The guest's memory was touched first, since a page's first use there takes ten times as long, and tripled a prefill.
 
-On a busy host the release copied 65 MB/s, after a ramp of 2.5 s. On 32 quiet cores, with the climb of an eighth and before the larger first calls, the copy was whole 2.8 s after the kill. Nothing moved for 0.6 s, the ramp took 0.4 s, and it then ran at 580 MB/s. The receiver's one thread was full, mostly with new pages.
+| | ea9b975e | Now | Goal |
+| --- | --- | --- | --- |
+| From a kill until 1 GB has a copy again, at 2.6 ms, in s | 9.3; 9.9; not in 16 | 2.4; 2.4; 2.5 | 2: **missed** |
+| `second-loss`, cut to 37 s: the worst wait, ms | 9,932; 9,943; 10,216 | 307; 272; 427 | 600 |
+| A prompt of 60,000 with 32 KiB of state: first token, s | 21.8; 18.9; 18.7 | 8.3; 8.9; 9.0 | |
+| The same with `--standby never` | 8.2; 7.7 | 7.9; 7.6; 8.1 | |
+| Their ratio | 2.4 to 2.7 | 1.05; 1.16; 1.11 | 1.15: one run over |
+| `large-prompts`, cut to 38 s: the power loss, ms | 1,104; 1,476; 1,719 | 1,617; 1,230; 394 | 800: **missed** |
+| Its first tokens' p99, s | 17.6; 13.3; 12.4 | 7.8; 6.3; 5.4 | |
+| Its share of positions copied | 0.26 to 0.31 | 0.67 to 0.79 | |
+| Its memory, GiB | 17.5 to 21.4 | 24.3 to 27.1 | |
+| Its refusals | 48; 54; 48 | 47; 30; 19 | |
+
+The first row goes by `baton_gateway_exposed_generations`, read ten times a second. It includes the failover's 0.3 s, in which nothing is copied. In one of the release's runs the prompt was not done at the kill. In an earlier build's profile the receiver's one thread was full at 580 MB/s, mostly with new pages. A second thread gave the same 2.4 s. In `second-loss` the copy was whole after 2.3 to 2.9 s, so there is little to spare before the second kill at 3 s.
+
+One run each, with the store on a disk and no delay:
+
+| | First token p99 | Extra wait p99 | Kill | Freeze | Move | Refused |
+| --- | --: | --: | --: | --: | --: | --: |
+| `real-bytes`, ms | **1,886** | **389** | 420 | **604** | **412** | 0 |
+| Its goals | 1,500 | 300 | 450 | 600 | 400 | 0 |
+| `real-speed`, at 482,600 steps a second | 82 | 16 | **128** | 227 | 26 | 0 |
+| Its goals, at 480,000 | 250 | 25 | 100 | 750 | 50 | 0 |
+
+The kill in `real-speed` may be the price of the cliff's removal, since a holder near its budget now has streams with no copy. That was not run apart, and the release was not run beside these two.
+
+The scene `long` of `make promises` kills a stage in a prompt of 130,000 tokens. Played alone on four cores, its longest wait beyond the prompt's own time was 1.31 s with ea9b975e and 0.23 s now. So the 5 to 9 s that were seen with six scenes at once did not show with either, and that case was not run again.
 
 ## An heir's first calls
 
@@ -81,6 +109,8 @@ A holder copied only very long streams until its whole state would take 50 ms to
 Now each generation has a fixed lot, and the share that is copied grows from none at one budget to all at two. The trial patch left a whole budget uncopied at any load, which is 16 times what a full holder leaves today. Choosing the longest streams would need their distribution, which a gateway does not know. It would also copy more bytes, since every stream that grows past the threshold is copied whole.
 
 ## What stands in the way
+
+A repair's last half second is the fake model's new pages, and the failover before it. An heir could export what it has imported before it has matched its reader, as it does in a prompt. Its standbys would then have to go if it diverges.
 
 `large-prompts` is bound by CPU. Its eight stages compute about 100,000 positions a second, of 16 or 32 KiB to copy each, on two cores a machine. Simulated, the machines are 87% busy when half of that is copied, and four seeds cost 0.83 to 1.36 s for the power loss.
 
