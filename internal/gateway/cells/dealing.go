@@ -83,9 +83,8 @@ func (l *Layout) Outgrown(now clock.Time) bool {
 
 // Forming reports whether a new fleet's stages are still coming, and its gateways are enough for more cells than those
 // fill so far. All of them would otherwise dial the first stages, which then start slowly, and dial again with each deal.
-// It holds only in a gateway's first minute.
 func (l *Layout) Forming(now clock.Time) bool {
-	return now < min(l.growsUntil, l.gatherBy) && l.deal.Fleet == 0 && l.byRole[gatewayRole] >= (l.Count()+1)*l.size.Gateways
+	return now < l.growsUntil && l.Gathering(now) && l.deal.Fleet == 0 && l.byRole[gatewayRole] >= (l.Count()+1)*l.size.Gateways
 }
 
 // Provisional reports whether cells may soon have more gateways: because those are still coming, or because the
