@@ -1,7 +1,6 @@
 package cells
 
 import (
-	"cmp"
 	"fmt"
 	"hash/fnv"
 	"math"
@@ -20,17 +19,12 @@ import (
 // SettleTime is how long the directory must be still before a changed fleet is evened out. That waits for at most maxUnsettled.
 const SettleTime, maxUnsettled = 5 * time.Second, time.Minute
 
-// growthPause is how long no new stage must have come for a fleet to have stopped growing.
-const growthPause = 500 * time.Millisecond
-
 type dealing struct {
 	fleet uint64 // the sum of the members' digests
 	// A process last came or went at stirredAt. dealBy is the latest time to even out a fleet that has changed.
 	stirredAt, dealBy clock.Time
 	// gatheredAt ends the time in which gateways are still coming, which lasts until gatherBy at most.
 	gatheredAt, gatherBy clock.Time
-	// The first members came at viewedAt, and stages that came later are growth until growsUntil.
-	viewedAt, growsUntil clock.Time
 }
 
 // count adds a member to the fleet, or with -1 takes it away.
@@ -42,9 +36,6 @@ func (l *Layout) count(m *member, sign int, now clock.Time) {
 	fmt.Fprintf(digest, "%q %d %q %q", m.name, m.role, m.host, m.zone)
 	l.fleet += uint64(sign) * digest.Sum64()
 	l.byRole[m.role] += sign
-	if l.viewedAt = cmp.Or(l.viewedAt, now); now > l.viewedAt && sign > 0 && m.role != gatewayRole {
-		l.growsUntil = now + growthPause
-	}
 	l.stirredAt = now
 }
 
@@ -81,12 +72,6 @@ func (l *Layout) Outgrown(now clock.Time) bool {
 	return count > l.Count()
 }
 
-// Forming reports whether a new fleet's stages are still coming, and its gateways are enough for more cells than those
-// fill so far. All of them would otherwise dial the first stages, which then start slowly, and dial again with each deal.
-func (l *Layout) Forming(now clock.Time) bool {
-	return now < l.growsUntil && l.Gathering(now) && l.deal.Fleet == 0 && l.byRole[gatewayRole] >= (l.Count()+1)*l.size.Gateways
-}
-
 // Provisional reports whether cells may soon have more gateways: because those are still coming, or because the
 // deal counted on some that have not, and cells will be fewer.
 func (l *Layout) Provisional(now clock.Time) bool {
@@ -105,7 +90,7 @@ func (l *Layout) Draft(self *Process, now clock.Time) *Draft {
 	case count > l.Count():
 		d.next.Cells, d.next.ID, d.next.Limited, d.next.Fleet = count, 0, limited, 0
 	case !self.Seated():
-		d.onlyNewcomers = true
+		d.next.Fleet, d.onlyNewcomers = 0, true
 	case now < min(l.stirredAt+SettleTime, l.dealBy) || !l.isOldest(self):
 		return nil
 	case count == 1 && l.isUneven(count, limited):

@@ -55,5 +55,5 @@ func (s *Gateway) AwaitsDeal() bool { return s.scope.awaitsDeal }
 // needsDeal is false for a gateway with no seat and no directory, which has the cell that all others assume for it.
 func (s *Gateway) needsDeal(now clock.Time) bool {
 	c := &s.scope
-	return c.Outgrown(now) || c.Forming(now) || c.self != nil && !c.self.Seated() && !s.links.DirectoryIsLate(now)
+	return c.Outgrown(now) || c.self != nil && !c.self.Seated() && !s.links.DirectoryIsLate(now)
 }

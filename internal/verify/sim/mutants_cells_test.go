@@ -22,9 +22,6 @@ var cellsMutants = []policyMutant{
 	{"empty cells lend nothing", "TestStagesThatAllComeBackAtOnceAreNotListedByEveryGateway", []patch{
 		{"gateway/steer/scope.go", "% c.Count(); c.Has(cell, stage) {", "% c.Count(); true {"},
 	}},
-	{"a fleet forms first", "TestGatewaysThatComeBeforeTheirStagesDialLittleMoreThanACell", []patch{
-		{"gateway/steer/deal.go", " || c.Forming(now)", ""},
-	}},
 	{"a lost deal is put back", "TestTheDealOutlastsTheDirectory", []patch{
 		{"gateway/steer/deal.go", "stored.Serial < own.Serial", "false"},
 	}},
