@@ -4,7 +4,9 @@ import (
 	"math/bits"
 	"time"
 
+	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/fifo"
+	"fernhollow.example/baton/internal/base/turns"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -135,15 +137,39 @@ func (p *pipe) arrive() {
 func (p *pipe) wakeReader() {
 	if e := p.to; !p.reading && p.arrived.Len() > 0 && e.id != 0 && !e.closed && !e.sockets.process.dead {
 		p.reading = true
-		e.sockets.process.main.add(p.onRead)
+		switch reader := e.sockets.process; {
+		case !reader.hasLock():
+			reader.main.add(p.onRead)
+		case link.IsUrgent(p.arrived.First()):
+			reader.awaitLock(turns.Vital, p.readUnderLock)
+		default:
+			reader.awaitLock(turns.Arrivals, p.readUnderLock)
+		}
 	}
 }
 
-// read takes a run of small frames in one turn, as a node does.
 func (p *pipe) read() {
+	reader := p.to.sockets.process
+	p.takeRun(reader.clock())
+	reader.settle()
+	p.readOn()
+}
+
+func (p *pipe) readUnderLock(now clock.Time) {
+	p.takeRun(now)
+	p.readOn()
+}
+
+func (p *pipe) readOn() {
+	p.reading = false
+	p.wakeReader()
+}
+
+// takeRun takes a run of small frames in one turn, as a node does.
+func (p *pipe) takeRun(now clock.Time) {
 	e := p.to
 	reader := e.sockets.process
-	w, now := reader.world, reader.clock()
+	w := reader.world
 	reader.charge(w.costs.read)
 	for size := 0; size <= smallFrame && p.arrived.Len() > 0 && !e.closed; {
 		frame := p.arrived.Pop()
@@ -152,9 +178,6 @@ func (p *pipe) read() {
 		e.take(frame, now)
 		w.network.frames.recycle(frame)
 	}
-	reader.settle()
-	p.reading = false
-	p.wakeReader()
 }
 
 func (e *end) take(frame []byte, now clock.Time) {
