@@ -73,6 +73,8 @@ type HolderView struct {
 	State, Reason string
 	// Miscomputes means that it is broken because it computes other results than its peers, or than it did before.
 	Miscomputes bool
+	// Foreign means that it is of another cell, and gets no new work from this gateway.
+	Foreign bool
 	// Live counts the generations of all gateways, and Bound this one's.
 	Live, Bound int
 	// Permit is the present length of the holder's permits, or 0 if there is no link.

@@ -94,6 +94,9 @@ func (g *Gateway) objectionTo(stage string) ([]byte, error) {
 		return nil, ErrDraining
 	}
 	verdicts := g.verdicts.Load()
+	if verdicts.IsForeign(stage) { // a move would wait for it to use the successor too, which it never lists
+		return nil, errors.New("the stage is of another cell")
+	}
 	objection, tried := verdicts.Objection(stage)
 	if !tried {
 		return nil, errors.New("it is still trying the stage")

@@ -41,3 +41,22 @@ A gateway that had lost all its stages borrowed from one more cell every 20 ms, 
 - **Keeping seats in the order of their hashes left the large machines over.** With stages scattered at random, cells had 37 to 49 peers. Largest first gave 39 to 46.
 - **A cell of the first 5 s has few gateways,** so they introduced outsiders for its juries, and those kept their seats for good. Introductions now wait until the deal has settled.
 - **Two tests lost their point.** They needed gateways that disagree, and streams outside their cell, and the new deal gave neither. Both now store a shuffled deal.
+
+## What a cold start takes now
+
+1,024 stages and 60 gateways were started at once on one host of 32 cores, until every gateway was ready. Gateways had ten of the cores, and the three members two. Each figure is one run. ea9b975e was not ready after 73 s.
+
+| Version | The host | Seconds |
+| --- | --- | --- |
+| The line, batches and the deal | Shared with other work | 5.4 |
+| And the book of answers | Shared; its own | 9.0; 13.2 |
+| And a wait for the stages (12a21a70) | Its own | 3.0 |
+| The same | Its own, with 8% and 28% of the CPU withheld | Not ready after 25; 23.6 |
+
+With 3,000 streams waiting at proxies, and 42 gateways, no lease was lost in two runs. The first gave 91% of the wanted tokens over its last 26 s. The second had 19% of its CPU withheld, and 65% at the end, still rising.
+
+**The order of arrival decides it.** If the stages have their names first, each gateway dials one cell once. If the gateways are first, all of them dial the first 320 stages, and dial again with each deal. On one host that takes the cores from the stages that are still starting. In a profile of that order, stages had 65% of the CPU, gateways 27% and members 7%. Starting the processes was 14%, and the book of answers about 12%.
+
+**A wait for the stages** had gateways list nothing while a new fleet's stages kept coming, for up to 5 s (12a21a70) or a minute (cb4095a2). The first did not help when stages took longer than that. The second was never timed. Both were taken back, since they add a timer and delay a first answer. The other way is to count a new fleet's cells by its gateways, and join them once it is still. That was not built.
+
+**2,000 stages and 84 gateways do not fit on one host.** One run of six was ready, after 21.5 s. In the others the cores were full, the members fell behind, and stages became guests. So the 10 s at full size, and a zone's return there, need separate machines, and have not been measured.

@@ -269,6 +269,8 @@ type HolderView struct {
 	State, Reason string
 	// Miscomputes means that it is broken because it disagrees with the book of answers. See standings.go.
 	Miscomputes bool
+	// Foreign means that it is of another cell, and gets no new work from this gateway.
+	Foreign bool
 	// Live counts the generations of all gateways, and Bound this one's.
 	Live, Bound int
 	// Permit is the present length of the holder's permits, or 0 if there is no link.
@@ -295,7 +297,7 @@ func (s *Gateway) Holders() []HolderView {
 	views := make([]HolderView, 0, len(s.view.listed))
 	for _, l := range s.view.listed {
 		view := HolderView{
-			Name: l.Name, Epoch: l.peer.Address.Epoch.Number, Replica: l.Replica, Stage: l.Stage, Host: l.Host,
+			Name: l.Name, Epoch: l.peer.Address.Epoch.Number, Replica: l.Replica, Stage: l.Stage, Host: l.Host, Foreign: l.Foreign,
 			State: l.Verdict.String(), Reason: l.Reason, Live: placement.Live(&l.Holder), Bound: l.peer.Running(),
 			Miscomputes: l.conduct.miscomputes(),
 		}
