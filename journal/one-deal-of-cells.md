@@ -52,6 +52,9 @@ A gateway that had lost all its stages borrowed from one more cell every 20 ms, 
 | And the book of answers | Shared; its own | 9.0; 13.2 |
 | And a wait for the stages (12a21a70) | Its own | 3.0 |
 | The same | Its own, with 8% and 28% of the CPU withheld | Not ready after 25; 23.6 |
+| With no such wait, and a cheaper book (60a2f98e) | Its own | 8.6; 4.9; 4.9 |
+
+The last row's runs took turns with three of ea9b975e, none of which was ready when it was ended after 18 s. A gateway is ready once it has a whole route, so the fleet may still be growing then: in the two quick runs, only 822 and 739 stages had names. The slow one lost 49 leases.
 
 With 3,000 streams waiting at proxies, and 42 gateways, no lease was lost in two runs. The first gave 91% of the wanted tokens over its last 26 s. The second had 19% of its CPU withheld, and 65% at the end, still rising.
 
