@@ -16,6 +16,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [The data plane: one system call each way, and nothing held while idle](data-plane.md)
 - [Hooks that cannot deadlock a gateway](hooks.md)
 - [Calls on endpoints](endpoint-calls.md)
+- [A node's lock, and a gateway's cores](the-lock.md)
 
 ## Noticing failures
 
@@ -33,6 +34,9 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Judging a bad request by evidence](evidence.md)
 - [Seeing a large process exit at once](quick-exits.md)
 - [A fleet in which everything is late](a-late-fleet.md)
+- [A silent machine is one fact](silence-is-one-fact.md)
+- [Work on a slow machine](slow-heirs.md)
+- [Telling a frozen engine from a slow one](frozen-engines.md)
 
 ## Copies, memory and admission
 
@@ -60,6 +64,10 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [What fresh seeds found](fresh-seeds.md)
 - [Tiers](tiers.md)
 - [Keeping batches under churn](batches-under-churn.md)
+- [Copies at the network's rate](copies-at-the-networks-rate.md)
+- [The cost of a byte](cost-of-a-byte.md)
+- [A stream that waits after a loss keeps its place in line](a-victims-place-in-line.md)
+- [Overload costs only the excess](overload-costs-the-excess.md)
 
 ## The directory
 
@@ -75,6 +83,11 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Leases that a jury extends](jury.md)
 - [Ending a stream that may run beside its resume](both-sides-of-a-partition.md)
 - [Starting with no directory, and meeting a second one](guests.md)
+- [Standing in line for a name](standing-in-line.md)
+- [Batching claims, and seating a jury once](batching-claims.md)
+- [Directory events as differences](directory-events.md)
+- [One deal of cells](one-deal-of-cells.md)
+- [What it would take to keep a guest from delivering its old epoch's results](results-of-an-old-epoch.md)
 
 ## HTTP and resumes
 
@@ -90,6 +103,11 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Timing out long requests in HAProxy](load-balancer.md)
 - [A cheaper way through the proxy](front-door.md)
 - [When a resume's search may end](searches.md)
+- [What a resume waits for](verdicts-for-resumes.md)
+- [Retries name their cell](retries-name-their-cell.md)
+- [Noticing a silent gateway](noticing-a-silent-gateway.md)
+- [A slow gateway](a-slow-gateway.md)
+- [Telling a cursor's age when wall clocks differ](wall-clocks.md)
 
 ## Models and engines
 
@@ -101,6 +119,10 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [A trained model, by its name](a-trained-model.md)
 - [Exact batches in the Llama engine](exact-batches.md)
 - [Shared memory for engines in other processes](shared-memory.md)
+- [A book of answers in place of votes](book-of-answers.md)
+- [Refusing an engine whose state cannot be moved](engines-that-break-the-contract.md)
+- [An engine on llama.cpp](llama-cpp-engine.md)
+- [Exact answers on llama.cpp, at no cost in speed](llama-cpp-exactness.md)
 
 ## Operations
 
