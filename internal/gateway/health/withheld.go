@@ -15,8 +15,9 @@ import (
 const (
 	// withheldMemory is about how long the mean goes back.
 	withheldMemory = 500 * time.Millisecond
-	// A machine is slow if that mean is over mostWithheld, and most others' is under a withheldFactor of it.
-	mostWithheld, withheldFactor = 0.25, 3
+	// A machine is slow if that mean is over mostWithheld, and withheldFactor times that of most others. Machines that are throttled
+	// alike can differ threefold, by where their timers fall.
+	mostWithheld, withheldFactor = 0.25, 10
 )
 
 // withheld is the mean share of the time that a machine's working holders have waited while they had stalls.
