@@ -63,6 +63,7 @@ The price is that pauses of 130 to 190 ms, which used to be forgiven by luck of 
 
 ## Wrong guesses
 
+- **That only the gateway depends on the rate of heartbeats.** A stage looks for its own pauses every 40 ms, and took two heartbeats for one. At 20 ms, every look was recorded as a pause, which hid its account of a real cut. `baton audit` then found no cause for up to 20 repeated steps in a run. A model tester found it.
 - **That strain should be counted against all machines alone.** A gateway that uses six machines of twenty then ignores that all six are late. A sudden lag of 1.2 s everywhere cost work in 4 runs of 24, against 1 before. The share among timed machines counts again, with half the tail: 1 run of 48.
 - **That a pause is any silence that ends.** A cut of the gateway then gave every machine a record, and the next freeze cost 1.7 s. A pause counts only while the gateway hears other machines.
 - **That pauses could be capped at three permits.** That left 136 false verdicts in ten minutes of copies at 4 Mbit/s, where a cap of 1.7 s left 35.

@@ -10,7 +10,7 @@ The simulator had no such fault. It now stops a whole machine again and again, f
 
 A stage measures stops by how late its timers are, less the time that it ran or queued in the whole sample. So the busier it is, the less it sees. It also has to see a third in three samples running. With 60% withheld, 3 reports of 420 said "stopped", though they went on saying "stalled", with waits of about 35%.
 
-A gateway now keeps a half-second mean of those waits for each machine. It leaves one whose mean is over a quarter, and three times that of most others.
+A gateway now keeps a half-second mean of those waits for each machine. It leaves one whose mean is over a quarter, and ten times that of most others.
 
 | | Before | After |
 | --- | --: | --: |
@@ -18,7 +18,7 @@ A gateway now keeps a half-second mean of those waits for each machine. It leave
 | The scene: until most of its streams had left | 5 s | 2 s |
 | The scene: p99 extra wait from 3 s after the loss, ms | 94 | 21 |
 
-With 50% withheld everywhere, two runs of six still moved about half a machine's stages.
+Those runs had a factor of three. With it, throttling every machine alike moved 687 stages, since what a stage sees depends on where its timers fall. With ten, eight such runs moved none, and the slow machine was left in eight of eight.
 
 Reading steal time from `/proc/stat` would be more direct, and would cover a host that stops one core at a time, which the simulator does not. It was not built.
 

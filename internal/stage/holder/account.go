@@ -14,18 +14,20 @@ func (h *Holder) accountFor(o *owner, passed time.Duration, now clock.Time) {
 	if h.config.Audit == nil {
 		return
 	}
+	// Heartbeats can be more frequent than these looks. Every look would then pass for a pause, and hide a cut.
+	every := max(o.reportEvery, checkEvery)
 	beat := o.heartbeat // what it reads as it wakes may end its bindings, and slow its reports
 	if o.heartbeat = 0; o.live > 0 {
-		o.heartbeat = o.reportEvery
+		o.heartbeat = every
 	}
 	waiting := o.link.Waiting(now)
-	unanswered := o.bindings > 0 && (waiting > o.reportEvery*5/4 || !h.links.Leased(now)) // an answer may wait for the next report
+	unanswered := o.bindings > 0 && (waiting > every*5/4 || !h.links.Leased(now)) // an answer may wait for the next report
 	switch {
-	case beat > 0 && passed >= 2*beat, beat == 0 && o.live > 0 && passed >= 2*o.reportEvery:
+	case beat > 0 && passed >= 2*beat, beat == 0 && o.live > 0 && passed >= 2*every:
 		h.recordLapse(o, record.Paused, passed, now)
 		o.unanswered = false
 	case unanswered && !o.unanswered:
-		h.recordLapse(o, record.Unanswered, waiting+o.reportEvery, now)
+		h.recordLapse(o, record.Unanswered, waiting+every, now)
 		o.unanswered = true
 	case !unanswered && o.unanswered:
 		h.recordLapse(o, record.Answered, 0, now)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/record"
 )
 
 // A verdict comes as soon as the promise allows: a permit after the first heartbeat that a pause holds up.
@@ -81,4 +83,17 @@ func TestStreamsLeaveASlowHeirAtThePaceOfItsPeers(t *testing.T) {
 	if moved == 0 {
 		t.Error("no stage left the slow machine")
 	}
+}
+
+// Such an account would end that of a cut, and an audit would then find no cause for the failover.
+func TestFrequentHeartbeatsAreNotRecordedAsPauses(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, func(s *setup) { s.cores = 8 })
+	s.streaming(100)
+	s.runFor(200 * time.Millisecond) // a stage that was idle does count that as a pause
+	before := len(s.record)
+	s.runFor(time.Second)
+	paused := slices.ContainsFunc(s.record[before:], func(e recorded) bool { return e.Kind == record.Account && record.Lapse(e.Stage) == record.Paused })
+	s.expect(!paused, "measured: a stage says that it has paused")
+	s.finish()
 }
