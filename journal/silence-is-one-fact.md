@@ -29,7 +29,24 @@ With those changes, every verdict in `lossy-cell` at 0.5% loss came within 220 m
 - **A failover opens hundreds of connections, and TCP repeats a lost first packet after a second.** A dial is now made again after 50 and 150 ms. That is done for the TCP connection alone, which the kernel answers. A second try of the whole handshake would double the work of a peer that is only overloaded.
 - **Light loss moved 5,000 stages.** As loss began, the first machine to lose four packets stood out from the others, and was left. Later no machine counted as clean, so one that lost 10% could not be left. Both came from counting single packets. Only loss beyond 2% of a machine's frames counts now.
 
-The two were changed together: the same seeds then cost 320 to 409 ms.
+The two were changed together. Eight seeds then cost 320 to 409 ms. `BenchmarkLossyCell` in the simulator repeats that.
+
+## False verdicts
+
+`BenchmarkFalseVerdicts` counts the times that a healthy stage lost a gateway's work, in ten simulated runs of 30 s on nine machines. Each cell has machines of one stage, and then of eight, where one event counts up to 16 times. "After" includes the floor below, and not the later changes to strain and to [slow machines](slow-heirs.md).
+
+| Trouble | ea9b975e | After |
+| --- | --- | --- |
+| Pauses of 115 ms | 0; 0 | 0; 0 |
+| Pauses of 150 ms | 0; 37 | **158; 495** |
+| Pauses of 200 ms | 143; 1,967 | 234; 1,962 |
+| One host withholds 25% of its CPU | 5; 53 | 1; 65 |
+| One withholds 70% | 1; 0 | 1; **31** |
+| A gateway's withholds 70% | 0; 0 | 0; 0 |
+| All withhold 25% | 86; 524 | 46; 403 |
+| All withhold 70% | 131; 370 | 45; 229 |
+
+Its rows for lost packets were all 0 at ea9b975e, and were not run again. The tests of loss still count none, at up to 25% on one machine.
 
 ## Thin links
 
