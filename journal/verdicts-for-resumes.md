@@ -15,11 +15,13 @@ They were there for a reason. A stage that one gateway has given up may be back,
 | Witnesses watch every stage that was given up, all the time | Argued only. No resume would wait, but a lost zone would be dialled four times a second by every gateway, for as long as the directory is down |
 | **Witnesses confirm a verdict while resumes need it** | Chosen |
 
-A verdict stands for three permits, which is how long a finding of witnesses is good for running work. While resumes wait, one witness is asked about two stages of each silent machine, a permit before that time is up. If it reaches either, or cannot be asked, those stages are judged anew as before.
+A verdict answers the resumes that came before it. For later ones, one witness is asked about two stages of each silent machine, once for all that are waiting. If it reaches either, or cannot be asked, those stages are judged anew as before. In the simulator that costs a resume about 0.1 s.
 
-In the simulator, two tokens of a resume took 162 ms just after a machine's loss, which is no wait at all. One and four seconds after it they took 271 and 242 ms, for the witness.
+**The first version was wrong.** It let a verdict stand for three permits, since a finding of witnesses is good for that long for running work, and renewed it ahead of time. No resume then waited at all. But running work is fenced by its permit, and another gateway's is not. A model tester's record had a stage come back, compute a prompt for one gateway, and be passed over by a resume at another, all within 100 ms. 3,000 seeds had not shown it. `TestAResumeFindsTheResultsOfAHolderThatHasJustReturned` does.
 
-On real processes, `zone-with-proxies` was run once, shortened to 52 s, with this change, the first of the quicker verdicts and the first version of [the proxy's quicker rule](noticing-a-silent-gateway.md). The zone's loss cost 786 ms, where ea9b975e had taken 1.9 and 2.3 s. The goal is 600.
+A verdict on a stage that witnesses did not miss still stands for 1.7 s if resumes had waited for it, as in ea9b975e. Otherwise dead links would keep every resume waiting.
+
+On real processes, `zone-with-proxies` was run once, shortened to 52 s, with the first version of this change, the first of the quicker verdicts and the first version of [the proxy's quicker rule](noticing-a-silent-gateway.md). The zone's loss cost 786 ms, where ea9b975e had taken 1.9 and 2.3 s. The goal is 600.
 
 ## Which stages a stream may have used
 

@@ -11,23 +11,28 @@ import (
 // working for another gateway, well before its link to this one is: TCP retries a dead connection ever more seldom.
 // A resume that passed it over would run its steps again.
 //
-// So a verdict stands for as long as a finding of witnesses is good for running work. While resumes keep coming,
-// witnesses are asked again before that time is up. Only a holder that they reach, or cannot be asked about, is
-// judged anew. See journal/verdicts-for-resumes.md.
+// So a verdict answers only the resumes that came before it. For later ones, witnesses are asked again, once for all
+// that are waiting. Only a holder that they reach, or cannot be asked about, is judged anew.
+// See journal/verdicts-for-resumes.md.
 
-// standingPermits is how long a finding of witnesses is good for.
-const standingPermits = 3
+// recheckPermits is how long witnesses get for that.
+const recheckPermits = 3
 
 // absence is what is known of a holder since it was given up.
 type absence struct {
 	standsUntil clock.Time
+	missedAt    clock.Time
 	recheck     *recheck // nil unless one is under way
 }
+
+// MissedAt is the latest time at which a holder that was given up is known to have been out of reach, or 0.
+func (h *Holder) MissedAt() clock.Time { return h.missedAt }
 
 // recheck asks whether some holders of one machine are still out of reach. It asks about two, since one may have exited alone.
 type recheck struct {
 	holders   []*Holder
 	openedAt  clock.Time
+	askedAt   clock.Time
 	questions []*link.Question
 }
 
@@ -42,15 +47,15 @@ func (h *Holder) Down() bool { return h.down }
 func (d *Detector) noteRevoke(h *Holder, now clock.Time) {
 	h.lapsed, h.recheck = false, nil
 	switch {
-	case h.sought:
+	case h.sought && h.inquiry.finding() != link.Unreached:
 		h.standsUntil = now + cutTime
 	case h.inquiry.finding() != link.Reached:
-		h.standsUntil = now + standingPermits*d.config.Permit
+		h.missedAt = now
 	}
 }
 
 func (d *Detector) needsRecheck(h *Holder, now clock.Time) bool {
-	return h.sought && h.GivenUp() && h.Verdict != Gone && h.recheck == nil && now+d.config.Permit >= h.standsUntil
+	return h.sought && h.GivenUp() && h.Verdict != Gone && h.recheck == nil && now >= h.standsUntil
 }
 
 // renewVerdict takes the next step in keeping a verdict fresh.
@@ -65,8 +70,8 @@ func (d *Detector) renewVerdict(h *Holder, now clock.Time) {
 	unanswered := func(q *link.Question) bool { return q.Finding == link.Unanswered }
 	switch found := findingOf(r.questions); {
 	case found == link.Unreached && !slices.ContainsFunc(r.questions, unanswered):
-		h.recheck, h.standsUntil = nil, max(r.openedAt+standingPermits*d.config.Permit, now+d.config.Permit) // a late gateway must go on too
-	case found == link.Reached || now-r.openedAt > standingPermits*d.config.Permit:
+		h.recheck, h.missedAt = nil, r.askedAt
+	case found == link.Reached || now-r.openedAt > recheckPermits*d.config.Permit:
 		h.recheck, h.lapsed, h.inquiry, h.domain.inquiry = nil, true, nil, nil
 	case r.questions == nil && d.inTouchSince(h, r.openedAt-d.config.Permit, now):
 		d.askAboutAbsent(r, now)
@@ -87,6 +92,7 @@ func (d *Detector) openRecheck(h *Holder, now clock.Time) {
 // askAboutAbsent picks the witness that has been heard last, in another zone if it can.
 func (d *Detector) askAboutAbsent(r *recheck, now clock.Time) {
 	first := r.holders[0]
+	r.askedAt = now
 	var witness *Holder
 	for _, m := range d.domains {
 		w := m.lastHeard

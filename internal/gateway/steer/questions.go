@@ -2,6 +2,7 @@ package steer
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"fernhollow.example/baton/internal/base/budget"
@@ -25,6 +26,7 @@ const askBurst, askEvery = 4096, 200 * time.Microsecond
 type question struct {
 	search *search // nil once it is withdrawn
 	number uint64
+	cameAt clock.Time // the end of the turn in which it was put
 }
 
 // questions has at most one that is not withdrawn for each generation and stage.
@@ -64,6 +66,15 @@ func (p *progress) advance(from, to uint64) bool {
 		p.laggards--
 	}
 	return p.laggards <= 0
+}
+
+// lastBefore returns the number of the last question that had come by some time, or 0.
+func (q *stageQuestions) lastBefore(at clock.Time) uint64 {
+	later := sort.Search(len(q.list), func(i int) bool { return q.list[i].cameAt == 0 || q.list[i].cameAt > at })
+	if later == 0 {
+		return 0
+	}
+	return q.list[later-1].number
 }
 
 // awaitedBy returns the progress of the holders that a search waits for.
@@ -109,7 +120,7 @@ func (l *listing) accountedFor() uint64 { return max(l.answered, l.excused) }
 func (s *Gateway) ask(pending *search, stage int) {
 	if q := &s.questions.stages[stage]; pending.asked[stage] == nil {
 		q.last++
-		pending.asked[stage] = &question{pending, q.last}
+		pending.asked[stage] = &question{search: pending, number: q.last}
 		q.list, q.due = append(q.list, pending.asked[stage]), true
 	}
 }
@@ -138,6 +149,10 @@ func (s *Gateway) awaitsAnswers(pending *search) bool {
 func (s *Gateway) sendQuestions(now clock.Time) {
 	holders, due := 0, false
 	for stage := range s.questions.stages {
+		list := s.questions.stages[stage].list
+		for i := len(list) - 1; i >= 0 && list[i].cameAt == 0; i-- {
+			list[i].cameAt = max(now, 1)
+		}
 		if s.questions.stages[stage].due {
 			holders, due = holders+len(s.fleet.Column(stage)), true
 		}
@@ -202,6 +217,9 @@ func (s *Gateway) countAnswers(stage int) {
 		}
 		if !h.Down() {
 			l.excused = 0
+		} else if last := q.lastBefore(h.MissedAt()); last > l.excused {
+			s.noteUnanswered(l)
+			l.excused = last
 		}
 		q.due = q.due || mayAnswer(h) && l.asked < q.list[len(q.list)-1].number
 		if q.all.count(l.accountedFor()); !s.isVisited(l) {
@@ -246,7 +264,8 @@ func (s *Gateway) tendQuestions() {
 		q.waited = len(q.list) > 0
 		for _, h := range s.fleet.Column(stage) {
 			l := listingOf(peerOf(h))
-			h.Seek(q.waited && (l.answered < l.asked || h.GivenUp()))
+			unexcused := q.waited && h.GivenUp() && q.list[len(q.list)-1].cameAt > h.MissedAt()
+			h.Seek(q.waited && l.answered < l.asked && !h.GivenUp() || unexcused)
 		}
 		s.countAnswers(stage)
 	}

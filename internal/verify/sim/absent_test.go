@@ -32,10 +32,7 @@ func TestAResumeDoesNotWaitForHoldersThatWereGivenUp(t *testing.T) {
 		began := s.now
 		c.connect()
 		s.awaitTokens(c, 2)
-		limit := 2 * 3 * s.stepDelay // the two tokens
-		if since > 3*s.permit {
-			limit += s.permit // witnesses are asked again
-		}
+		limit := 2*3*s.stepDelay + s.permit // the two tokens, and a witness
 		measured(t, "%v after the loss, two tokens took %v", since, s.now-began)
 		s.expect(s.now-began < limit+20*time.Millisecond, "want under %v", limit)
 	}
@@ -86,4 +83,30 @@ func TestAResumeDoesNotWaitForTheHoldersOfAnotherResumesCell(t *testing.T) {
 	measured(t, "two tokens took %v", s.now-began)
 	s.expect(s.now-began < 80*time.Millisecond, "want under 80 ms")
 	s.verdict()
+}
+
+// The holder is back, and has worked for the other gateway, a moment after this one's verdict.
+func TestAResumeFindsTheResultsOfAHolderThatHasJustReturned(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, twoGateways, replicas(3), oneStage, ownMachines, func(s *setup) { s.lease = longLease })
+	first, second := s.liveGateways()[0], s.liveGateways()[1]
+	other := s.streamingVia(second, 800)
+	returned := s.at(other, 0)
+	c := s.streamingVia(first, 400)
+	for s.at(c, 0) != returned {
+		c = s.streamingVia(first, 400)
+	}
+	healLast := s.part(second, []*process{returned})
+	heal := s.part(returned, s.stagesWhere(func(p *process) bool { return p != returned }))
+	s.await("the verdict", func() bool { return second.owner.Stats().Evictions > 0 })
+	other.cancel() // or its step in flight would run again, as it may
+	heal()
+	s.runFor(100 * time.Millisecond)
+	again := s.stepsAgain()
+	c.hangUp(0)
+	c.request.Seen, c.via = c.request.Seen[:len(c.request.Seen)-2], second
+	c.connect()
+	s.after(time.Second, healLast)
+	s.awaitClients()
+	s.expect(c.err == nil && s.stepsAgain() == again, "measured: it ended with %v, and %d steps ran again", c.err, s.stepsAgain()-again)
 }
