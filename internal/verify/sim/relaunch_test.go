@@ -17,8 +17,8 @@ func TestAStreamThatStartsAgainFindsItsResults(t *testing.T) {
 		"its link is dead":    func(s *script, gateway, last *process) { s.after(20*time.Second, s.killLinks(gateway, last)) },
 	}
 	for name, do := range meanwhile {
-		for _, resumable := range []bool{false, true} {
-			s := newScript(t, twoGateways)
+		for seed := range uint64(16) { // which replica the stream starts again on is partly chance
+			s, resumable := newSeededScript(t, 1+seed/2, twoGateways), seed%2 == 1
 			c := s.newClient(0, 20, 60)
 			c.request.Resumable, c.via = resumable, s.gateway()
 			s.awaitTokens(c, 5)
@@ -27,7 +27,7 @@ func TestAStreamThatStartsAgainFindsItsResults(t *testing.T) {
 			do(s, c.via, last)
 			s.runFor(10 * time.Second)
 			s.expect(len(c.generations) > 1, "it did not start again")
-			s.expectNoRepeat(c, fmt.Sprintf("%s, resumable: %v", name, resumable))
+			s.expectNoRepeat(c, fmt.Sprintf("%s, seed %d, resumable: %v", name, 1+seed/2, resumable))
 		}
 	}
 }
