@@ -59,10 +59,10 @@ One generation with `n` branches would have touched cursors, bills, copies and t
 
 `Limits.Capacity` lowers the stage's memory to that many positions of state, so admission and preemption need no new rule. In its test, an engine that declared 4,000 positions had been given 7,298. It wastes the share that logs take. A limit on the number of states has no such translation and is not built; this engine needs neither, since it has its own cache.
 
-The first experiment got prompts one position at a time. `Limits.Slice` ends that: a fake model's prompt of 333 went from 68 short slices to at most a few. The GGUF engine declares none: reading its weights is a large fixed cost, and it already gets slices of 20 to 80.
+The first experiment got prompts one position at a time. `Limits.Slice` ends that: a fake model's prompt of 333 went from 68 short slices to at most a few. The GGUF engine declares none yet, since reading its weights is a large fixed cost and the 135M model already got slices of 20 to 80. But a slice of 32 gained with the 1.7B shape and a burst of 32 streams: 89 tokens a second (78 to 93) against 68 (58 to 81), three runs each. The longest pauses rose from 0.24 to 0.63 s to 0.66 to 0.82 s. That is close to the second that a fault may cost, so measure it with faults before declaring it.
 
 ## Not done
 
 - The PyTorch engine still names its threads and its processor in its version. On this AMD machine its products gave the same bits for 1 to 16 threads, in 18 shapes and types. But oneDNN chooses its kernels by the processor, and no Intel machine was at hand. A wrong guess would fail generations, so they stay.
-- No GGUF repository could be reached, so downloads are tested against a mock. The benchmark converts SmolLM2 from its publisher's weights.
+- No GGUF repository could be reached, so downloads are tested against a mock. The benchmark converts SmolLM2 from its publisher's weights. The quiet machine could not fetch those, so its figures are for random weights.
 - Speculation. `State.Truncate` exists in package `native`, and the exactness tests run wrong positions and truncate them.

@@ -20,7 +20,18 @@ The third way is to write the two kernels that matter, so that one arithmetic is
 
 That also ended the need to pin an instruction set for a mixed fleet. The rest of ggml is built for AVX2 alone, and our kernels give the same bits on AVX2 and AVX-512. The test runs both on one machine; no second kind of processor was at hand.
 
-The figures against `llama-server` are in `docs/gguf.md`. With no network, on four threads of a busy host, the engine made 26, 199 and 219 tokens a second for the three loads above, with SmolLM2-1.7B in Q4_K_M.
+These are tokens a second with no network, on four threads of an idle AMD EPYC, beside `llama-bench` from the same source. Each is one or two runs, with random weights in SmolLM2's shapes. `docs/gguf.md` has the figures over HTTP.
+
+| | 1.7B Q4_K_M: one stream | A prompt of 512 | 135M Q8_0: one stream | A prompt of 512 |
+| --- | --: | --: | --: | --: |
+| llama.cpp, built for that processor | 34 | 107 | 177 | 781 |
+| Ours, the best kernels for it | 36 | 181 | 188 | 1,266 |
+| llama.cpp, built for AVX2 | 35 | 90 | 179 | 846 |
+| Ours, AVX2 | 38 | 159 | 147 | 1,288 |
+
+I did not record that machine's instruction set, and the pairs are so alike that it may have had no AVX-512. On a busy host that has it, the 1.7B prompt ran at about 235 with AVX-512, and at 109 to 165 with AVX2. One stream waits for memory: 36 tokens a second is 38 GB/s of weights. So only speculation can speed it up much.
+
+Giving large norms, sums and RoPE to the pool too gained 19% by itself on the 135M prompt at 16 threads (2,845 against 2,397), and 12% on the 1.7B (507 against 452). At four threads it was within the noise. Sixteen threads give only 2.2 to 2.8 times what four do, and I have not found why.
 
 ## Cutting the model
 
