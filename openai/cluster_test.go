@@ -19,6 +19,7 @@ import (
 	"fernhollow.example/baton/directory/memory"
 	"fernhollow.example/baton/internal/http/mux"
 	"fernhollow.example/baton/model"
+	"fernhollow.example/baton/model/fake"
 	network "fernhollow.example/baton/transport/memory"
 )
 
@@ -45,8 +46,17 @@ type trap struct {
 	spring          func(*baton.Stage)
 }
 
+// unchecked gets no made-up input, which could spring a trap that is meant for a request.
+type unchecked struct{ *fake.Model }
+
+func (m unchecked) Spec() model.Spec {
+	spec := m.Model.Spec()
+	spec.RealInputOnly = true
+	return spec
+}
+
 func newCluster(t *testing.T) *cluster {
-	m := newFake(t)
+	m := unchecked{newFake(t)}
 	node := baton.Node{Directory: memory.New(0), Transport: network.New(), Logger: slog.New(slog.DiscardHandler)}
 	return &cluster{t: t, node: node, model: m, tokenizer: m}
 }
