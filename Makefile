@@ -36,10 +36,9 @@ sim: ## Simulate SEEDS (20000) seeded runs with faults, from FIRST (0); SEED=n r
 
 MUTANTS_safety = $$
 MUTANTS_policy = OfThePolicy
-MUTANTS_seeded = ThatNeedChosenSeeds
 
 .PHONY: mutants
-mutants: ## Remove each safeguard and each policy in turn, and fail unless the simulator notices; OF=safety, OF=policy or OF=seeded picks one kind
+mutants: ## Remove each safeguard and each policy in turn, and fail unless the simulator notices; OF=safety or OF=policy picks one kind
 	go test ./internal/verify/sim -count=1 -timeout 1h -v -run '^TestMutants$(MUTANTS_$(OF))' -args -mutants
 
 .PHONY: jury-model

@@ -158,6 +158,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [The eighth check of the promises](promise-check-8.md)
 - [The ninth check of the promises](promise-check-9.md)
 - [An outside check of the first redesigns after ea9b975e](promise-check-10.md)
+- [The policy's mutants leave CI](policy-mutants-leave-ci.md)
 - [The last checks](last-checks.md), and [those of the fixes since 95bd87c2](checks-after-95bd87c2.md)
 
 ## Measurements

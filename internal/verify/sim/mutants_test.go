@@ -159,15 +159,7 @@ var figures = regexp.MustCompile(`measured: .*`)
 // TestMutantsOfThePolicy always checks that each patch still applies. With -mutants, it also demands
 // that the mutant's test fails, and prints what that measured.
 func TestMutantsOfThePolicy(t *testing.T) {
-	tryPolicyMutants(t, func(m policyMutant) bool { return !m.seeded() })
-}
-
-func tryPolicyMutants(t *testing.T, wanted func(policyMutant) bool) {
-	t.Helper()
 	for _, m := range policyMutants {
-		if !wanted(m) {
-			continue
-		}
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			overlay := writeOverlay(t, m.patches)
