@@ -17,7 +17,9 @@ func TestRelayedStreamsPayForTheirOwnPrompts(t *testing.T) {
 	usual := cells.DefaultSize
 	t.Cleanup(func() { cells.DefaultSize = usual })
 	cells.DefaultSize = cells.Size{Stages: 1, Peers: replicas / 2, Gateways: 1}
-	c := newCluster(t).start(replicas)
+	c := newCluster(t)
+	c.model = newFake(t) // stages that had no warm-up and are held in their first call would not take all four prompts
+	c.start(replicas)
 	back, front := c.front(), c.front()
 	await(t, "two cells", func() bool {
 		return back.gateway.Stats().Cells == 2 && front.gateway.Stats().Cells == 2 && back.gateway.Ready() == nil && front.gateway.Ready() == nil
