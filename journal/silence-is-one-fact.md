@@ -84,3 +84,17 @@ The price is that pauses of 130 to 190 ms, which used to be forgiven by luck of 
 - **That strain should be counted against all machines alone.** A gateway that uses six machines of twenty then ignores that all six are late. A sudden lag of 1.2 s everywhere cost work in 4 runs of 24, against 1 before. The share among timed machines counts again, with half the tail: 1 run of 48.
 - **That a pause is any silence that ends.** A cut of the gateway then gave every machine a record, and the next freeze cost 1.7 s. A pause counts only while the gateway hears other machines.
 - **That pauses could be capped at three permits.** That left 136 false verdicts in ten minutes of copies at 4 Mbit/s, where a cap of 1.7 s left 35.
+
+## Where the goals stand
+
+These are worst extra waits in ms, of commit 4abdaeb6 on 32 cores. The runs on real processes were single, mostly shortened, and had no run of the release beside them. † means that the host withheld a sixth to a third of the CPU.
+
+| Workload | Measured | Goal |
+| --- | --- | --- |
+| `lossy-cell` in the simulator, 20 seeds, at 0.1% and 0.5% loss | 278 to 398; 283 to 486 | 500 |
+| `zone-with-proxies`, the zone | **675; 1,040†; 5,179†** | 600 |
+| `zone-loss`†: a power loss; a cut | **1,860; 1,872** | 450 |
+| `machines-lost`†: a power loss; a freeze; a cut | **847; 745**; 1,913 | 300; 300; 2,000 |
+| `no-directory`: the cut; the return | **271; 140** | 100; 120 |
+
+The run of 5,179 ms (seed 911) refused 190 requests, and may have broken a promise: its verdict was not kept. None of these was traced. The waits of 1.86 s resemble the 1.7 s that remains for a verdict with no evidence, which `waited_for` in the history would show.

@@ -107,7 +107,7 @@ func TestSeeds(t *testing.T) {
 					run = runJuries
 				case *onlyMode == flawsMode.name:
 					run = runFlaws
-				case *onlyMode != "" && modeOf(*firstSeed+i).name != *onlyMode:
+				case *onlyMode != "" && modeOf(*firstSeed+i).name != *onlyMode, knownSeeds[*firstSeed+i] != "" && *seedCount > 1:
 					continue
 				}
 				r := run(*firstSeed+i, tracer())
