@@ -91,6 +91,8 @@ type Server struct {
 	pause           pause
 	pulses          *pulses
 	http            *http.Server
+
+	ending sync.Mutex // held while a period ends, since each listener ends its own
 }
 
 // NewServer returns a server that is not yet listening.
@@ -169,6 +171,8 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // endPeriod takes stock of the CPU and the network.
 func (s *Server) endPeriod(cpuWait, lineWait time.Duration) {
+	s.ending.Lock()
+	defer s.ending.Unlock()
 	s.intake.observe(max(cpuWait, s.intake.weigh(lineWait)))
 	if lineWait > maxLineWait {
 		cpuWait = max(cpuWait, lineWait)
