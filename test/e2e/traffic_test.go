@@ -40,6 +40,7 @@ type traffic struct {
 	model  model.Model
 	client *client.Client
 	expect expectations
+	lags   *lags
 
 	clients   sync.WaitGroup
 	ending    atomic.Bool
@@ -50,7 +51,7 @@ type traffic struct {
 // startTraffic returns once every client has had a token.
 func startTraffic(t *testing.T, m model.Model, urls []string, expect expectations) *traffic {
 	t.Helper()
-	tr := &traffic{t: t, model: m, client: newClient(t, urls, expect), expect: expect}
+	tr := &traffic{t: t, model: m, client: newClient(t, urls, expect), expect: expect, lags: watchLags(t, urls)}
 	t.Cleanup(tr.clients.Wait) // t.Context has ended by then
 	var started sync.WaitGroup
 	started.Add(streams)
@@ -115,7 +116,7 @@ func (tr *traffic) ask(request client.Request, onToken func()) error {
 	url, resumes := stream.URL(), 0
 	for last := time.Now(); stream.Next(); last = time.Now() {
 		if stream.Resumes() > resumes && !tr.mayLeave(url) {
-			return fmt.Errorf("%s lost its connection to a gateway that is not draining", stream.ID())
+			return fmt.Errorf("%s lost its connection to a gateway that neither drains nor lags", stream.ID())
 		}
 		url, resumes = stream.URL(), stream.Resumes()
 		if wait := time.Since(last); wait > promisedWait && !tr.expect.outage {
@@ -135,7 +136,7 @@ func (tr *traffic) ask(request client.Request, onToken func()) error {
 
 // mayLeave reports whether a stream had a right to go on elsewhere than at a gateway.
 func (tr *traffic) mayLeave(url string) bool {
-	return tr.expect.resumes || tr.expect.handOffs && checkReady(url) != nil
+	return tr.expect.resumes || tr.expect.handOffs && checkReady(url) != nil || tr.lags.lagged(url)
 }
 
 func plain(prompt string, length int) client.Request {
