@@ -79,6 +79,7 @@ type Report struct {
 	// Lapsing means that its lease is running out.
 	Lapsing bool
 	Batch   BatchLoad
+	Sharing Sharing
 }
 
 // Committed is the memory that no new work can have.
@@ -141,7 +142,11 @@ func (m *Report) fields(c *codec.Codec) {
 	}
 	heavy := m.Extras != 0 || m.Longest != 0
 	loading := m.Loads > 0 || m.Read > 0
-	c.Flags(&m.Diskless, &heavy, &loading)
+	shares := m.Sharing.Unit > 0
+	c.Flags(&m.Diskless, &heavy, &loading, &shares)
+	if shares {
+		m.Sharing.fields(c)
+	}
 	if loading {
 		c.Span(&m.Loads)
 		c.Span(&m.Read)

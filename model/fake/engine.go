@@ -28,6 +28,26 @@ func (e *engine) NewState(sampling model.Sampling) model.State {
 	return s
 }
 
+// ForkBlock implements [model.Forking].
+func (e *engine) ForkBlock() int { return e.model.states.BlockRecords() }
+
+// Fork implements [model.Forking].
+func (e *engine) Fork(source model.State, count int, sampling model.Sampling) (model.State, error) {
+	from, ok := source.(*state)
+	if !ok {
+		return nil, fmt.Errorf("a %T is not this model's state", source)
+	}
+	from.growing.Lock()
+	defer from.growing.Unlock()
+	if count < 1 || count > from.positions.Len() {
+		return nil, fmt.Errorf("a fork wants %d positions of a state that has %d", count, from.positions.Len())
+	}
+	s, _ := e.NewState(sampling).(*state)
+	s.positions = from.positions.Fork(count)
+	s.latest = digest(s.positions.At(count - 1)[:sha256.Size])
+	return s, nil
+}
+
 // Limits implements [model.Limited].
 func (e *engine) Limits() model.Limits {
 	if e.model.callCost == 0 {

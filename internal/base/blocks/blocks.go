@@ -63,6 +63,7 @@ type Array struct {
 	length int
 	first  int // the records below it are gone
 	shared int // how many of the first blocks are
+	forked int // likewise, with a fork
 }
 
 // Len returns the number of records.
@@ -147,7 +148,7 @@ func (a *Array) Forget(index int) {
 
 func (a *Array) giveBack(from, to int) {
 	for i := from; i < to; i++ {
-		if block := a.blocks[i]; block != nil && (i >= a.shared || a.pool.leave(block)) {
+		if block := a.blocks[i]; block != nil && i >= a.forked && (i >= a.shared || a.pool.leave(block)) {
 			a.pool.free.Put(block)
 		}
 		a.blocks[i] = nil
@@ -166,5 +167,5 @@ func (a *Array) Skip(count int) {
 // Free empties the array and gives its blocks back to the pool.
 func (a *Array) Free() {
 	a.giveBack(0, len(a.blocks))
-	a.blocks, a.last, a.length, a.first, a.shared = a.blocks[:0], nil, 0, 0, 0
+	a.blocks, a.last, a.length, a.first, a.shared, a.forked = a.blocks[:0], nil, 0, 0, 0, 0
 }

@@ -20,7 +20,7 @@ func (j *Job) Preparing() bool { return j.preparing }
 // needsPreparing reports whether the engine has anything to do but the job's steps.
 func (j *Job) needsPreparing() bool {
 	isNew := func(b *binding) bool { return b.state == nil }
-	return len(j.closing)+len(j.transfers) > 0 || j.canary != nil || j.vetting != nil || slices.ContainsFunc(j.bindings, isNew)
+	return len(j.closing)+len(j.forks)+len(j.transfers) > 0 || j.canary != nil || j.vetting != nil || slices.ContainsFunc(j.bindings, isNew)
 }
 
 // Prepare does all of the job but its steps. Like Run, it touches only the states and buffers that Next pinned for it.
@@ -28,6 +28,9 @@ func (j *Job) Prepare(engine model.Engine) {
 	for _, state := range j.closing {
 		_ = guard.Call(func() error { state.Close(); return nil }) // the state is gone either way
 		j.returned.Store(true)
+	}
+	for i := range j.forks {
+		j.forks[i].run(engine)
 	}
 	for i := range j.transfers {
 		t := &j.transfers[i]

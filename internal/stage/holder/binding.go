@@ -44,6 +44,7 @@ type binding struct {
 	accounting
 	inheritance
 	retirement
+	sharing
 
 	id, generation      uint64
 	index               int // in Holder.bindings
@@ -236,10 +237,13 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		// Only the prompt's keys are sure to name what it has: a resume may bring another history than was computed.
 		b.indexed = h.cache.running.Add(b, wire.PromptKeys(h.config.Spec, m.Keys, b.prompt))
 	}
+	if b.undecided == nil {
+		h.list(b)
+	}
 	b.workFrom = b.in.Cursor
 	h.scheduler.Bound(b, now)
 	h.claimExtras(b)
-	if !b.cold {
+	if !b.cold && b.wanted == 0 {
 		h.claimFirst(b, now)
 	}
 	h.read(b, m.Source, now)
@@ -328,7 +332,10 @@ func (h *Holder) activate(spare *binding, m *wire.Activate, now clock.Time) {
 	b.target, b.workSince, b.workFrom = max(b.resume, b.known), now, b.log.Len()
 	h.count(b, +1, now)
 	b.isolation = m.Isolation
-	h.claim(b, b.target, now)
+	h.chooseAgain(b, now)
+	if b.wanted == 0 {
+		h.claim(b, b.target, now)
+	}
 	h.read(b, m.Source, now)
 	if b != spare {
 		h.noteInherited(b, wire.Reused{Heir: true}, now)
@@ -394,7 +401,7 @@ func (h *Holder) finishYield(b *binding) {
 	inStep := b.stepping && b.consumed.Length == 0 // a rebuild that has yet to match runs none
 	if b.yielding && !b.yielded && !inStep && b.owner != nil && !h.owes(b) {
 		b.yielded = true
-		b.undecided = nil // or its source would skip positions that its heir needs
+		h.stopDeciding(b) // or its source would skip positions that its heir needs
 		h.coder.Send(b.owner.link, &wire.Yielded{Binding: b.id, Length: b.finalLength(), Stateless: b.stateless})
 		h.release(b)
 	}
@@ -448,6 +455,9 @@ func (h *Holder) disown(b *binding, now clock.Time) {
 	h.count(b, -1, now)
 	h.byID.Delete(b.id)
 	h.cache.running.Remove(b, b.indexed)
+	h.stopDeciding(b)
+	h.delist(b)
+	b.activated = false
 	b.toldNoRoom = false
 	if i := slices.Index(b.owner.parked, b); i >= 0 { // another owner may take it over
 		b.owner.parked, b.queued = slices.Delete(b.owner.parked, i, i+1), false
@@ -498,4 +508,5 @@ func (h *Holder) unpin(b *binding) {
 	b.inputs.queue.Free()
 	h.closeState(b)
 	h.setClaim(b, 0, 0)
+	h.setBase(b, nil)
 }

@@ -24,7 +24,7 @@ type unclosedState struct {
 
 func (h *Holder) closeState(b *binding) {
 	if u := &h.unclosed; b.state != nil {
-		bytes := int64(b.log.Len()) * int64(h.config.Spec.StateBytes)
+		bytes := int64(max(b.log.Len()-b.baseLength(), 0)) * int64(h.config.Spec.StateBytes)
 		u.states, u.bytes, b.state = append(u.states, unclosedState{b.state, bytes}), u.bytes+bytes, nil
 	}
 }

@@ -58,6 +58,9 @@ func (h *Holder) forgetLeftLog(b *binding) {
 // freeState leaves a binding only the memory of its log.
 func (h *Holder) freeState(b *binding) {
 	h.closeState(b)
+	if b.stateless {
+		h.releaseBase(b)
+	}
 	checksums := int64(2 * wire.SumBytes * b.log.Len())
 	h.setClaim(b, 0, h.heldBy(b)+checksums)
 }

@@ -41,6 +41,8 @@ type Config struct {
 	Limits model.Limits
 	// Overlaps is as in model.Overlapping.
 	Overlaps bool
+	// ForkBlock is as in model.Forking, or 0.
+	ForkBlock int
 	// WarmUpPace and WarmUpCall are as in wire.Report.
 	WarmUpPace, WarmUpCall time.Duration
 	// Sample is nil if the engine gets no made-up input, and so is not checked.
@@ -143,6 +145,7 @@ type Holder struct {
 	judgement judgement
 	memory    memory
 	cache     cache
+	prefixes  prefixes
 	remnants  remnants
 	resumes   resumeLog
 	cacheMove cacheMove
@@ -169,6 +172,7 @@ func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 		reports: newReports(), memory: memory{wanted: config.Memory, largest: config.Memory}, expected: expected{},
 	}
 	h.savedNotes.byChunk, h.savedNames = map[*store.Chunk]*chunkNotes{}, savedNames{}
+	h.prefixes = newPrefixes(&config)
 	h.inputPool, h.logPool = blocks.NewPool(h.inBytes), blocks.NewPool(h.outBytes)
 	h.store = store.New(store.Config{
 		ChunkBytes: h.chunkPositions * h.copyBytes, Disk: config.Disk, DiskBytes: diskPerMemory * config.Memory, Changed: h.storeChanged,
@@ -213,6 +217,9 @@ func (h *Holder) Stats() Stats {
 		for _, r := range list {
 			stats.HeldBytes += r.claimed
 		}
+	}
+	for _, p := range h.prefixes.all {
+		stats.HeldBytes += h.heldBy(p)
 	}
 	for _, b := range h.bindings {
 		stats.HeldBytes += h.heldBy(b)
@@ -362,7 +369,9 @@ func (h *Holder) Tick(now clock.Time) {
 		h.savedNames.expire(now)
 		h.applyLimit()
 		h.reload(now)
+		h.prefixes.changed = true // a leader may have stalled
 	}
+	h.tendFollowers(now)
 	h.tendRefills(now)
 	h.grantMemory(now)
 	h.moveCache(now)
@@ -378,7 +387,7 @@ const checkEvery = 40 * time.Millisecond
 // Deadline is the latest time for the next Tick.
 func (h *Holder) Deadline() clock.Time {
 	deadline := min(h.delays.deadline(), h.reports.next, h.canaryAt(), h.checkDueAt(), h.store.Deadline(), h.scheduler.Deadline(h.tickedAt))
-	if h.longestRunning() != nil || len(h.cache.retired)+h.Remnants()+len(h.cache.heldUp)+len(h.fetching)+len(h.memory.waiting)+len(h.unheard)+len(h.cacheMove.received) > 0 || h.cacheMove.pending() {
+	if h.longestRunning() != nil || len(h.cache.retired)+h.Remnants()+len(h.cache.heldUp)+len(h.fetching)+len(h.prefixes.followers)+len(h.memory.waiting)+len(h.unheard)+len(h.cacheMove.received) > 0 || h.cacheMove.pending() {
 		deadline = min(deadline, h.tickedAt+watchEvery)
 	}
 	return min(deadline, h.cache.idle.deadline(h.tickedAt))

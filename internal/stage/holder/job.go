@@ -23,6 +23,7 @@ type Job struct {
 	Long bool
 
 	closing    []model.State
+	forks      []fork
 	transfers  []transfer
 	steps      []model.Step
 	caller     model.Caller
@@ -124,7 +125,7 @@ func (j *Job) space(size int) []byte {
 
 // HasWork reports whether Next may return a job.
 func (h *Holder) HasWork(now clock.Time) bool {
-	return h.mayRelease(&h.job) || h.mayBegin(&h.job) && (len(h.unclosed.states) > 0 || h.hasOwnCall() || h.mayFill(now))
+	return h.mayRelease(&h.job) || h.mayBegin(&h.job) && (len(h.unclosed.states)+len(h.prefixes.ordered) > 0 || h.hasOwnCall() || h.mayFill(now))
 }
 
 func (h *Holder) mayFill(now clock.Time) bool {
@@ -160,8 +161,9 @@ func (h *Holder) fill(job *Job, now clock.Time) {
 	if job.level == wire.Vetted {
 		job.vetting = h.newCanary()
 	}
+	h.addForks(job)
 	h.addCloses(job)
-	if !job.Empty() || len(job.closing) > 0 || job.canary != nil {
+	if !job.Empty() || len(job.closing)+len(job.forks) > 0 || job.canary != nil {
 		job.phase = jobHeld
 	}
 }
@@ -199,6 +201,9 @@ func (h *Holder) finishJob(job *Job, tellScheduler finisher, now clock.Time) {
 	}
 	for i := range job.transfers {
 		h.finishTransfer(&job.transfers[i], now)
+	}
+	for i := range job.forks {
+		h.finishFork(&job.forks[i])
 	}
 	h.announceEnd(job)
 	h.freeUnattended(job, now)
@@ -307,6 +312,7 @@ func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time)
 		return
 	}
 	b.noteService(now)
+	h.noteLeaderGrew(b, count)
 	if length < max(b.known, b.resume) && b.role == wire.Current && b.refills == nil {
 		h.tellAdvanced(b, now)
 	}

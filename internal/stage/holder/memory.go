@@ -97,35 +97,37 @@ func (h *Holder) storeRoom() int64 {
 
 // heldBy is the bytes of a binding's state and log that are in memory.
 func (h *Holder) heldBy(b *binding) int64 {
-	loaded := b.log.Len()
+	own := max(b.log.Len()-b.baseLength(), 0)
 	if b.stateless {
-		loaded = 0
+		own = 0
 	}
-	return int64(loaded)*int64(h.config.Spec.StateBytes) + int64(b.log.Len()-b.log.First())*int64(h.outBytes) + b.extraBytes
+	return int64(own)*int64(h.config.Spec.StateBytes) + int64(b.log.Len()-h.ownLogStart(b))*int64(h.outBytes) + b.extraBytes
 }
 
 func (h *Holder) bytesFor(positions int) int64 {
 	return wire.Reservation(h.config.Spec, h.config.Stage, positions)
 }
 
-// bytesOf is what a binding takes at a length, without the part of its log that is gone.
+// bytesOf is what a binding takes at a length, without what it shares, and the part of its log that is gone.
 func (h *Holder) bytesOf(b *binding, positions int) int64 {
-	return h.bytesFor(positions) - int64(min(h.logStart(b), positions))*int64(h.outBytes) + b.extraBytes + b.decodedBytes
+	spared := h.sharedBytes(min(b.shared(), positions)) + int64(min(h.logStart(b), positions))*int64(h.outBytes)
+	return h.bytesFor(positions) - spared + b.extraBytes + b.decodedBytes
 }
 
 // takes reports whether there is room for a new binding.
 func (h *Holder) takes(m *wire.Bind, now clock.Time) bool {
 	fieldsBytes := wire.FieldsBytes(m.Sampling.Fields)
-	size := func(positions int) int64 { return h.bytesFor(positions) + fieldsBytes }
+	shared := h.likelyShared(m, now)
+	size := func(positions int) int64 { return h.bytesFor(positions) + fieldsBytes - h.sharedBytes(shared) }
 	switch {
-	case size(m.Positions) > capacityOf(h.memory.largest):
+	case h.bytesFor(m.Positions)+fieldsBytes > capacityOf(h.memory.largest):
 		return false
 	case m.Force:
 		return true
 	case m.Role == wire.Copying && m.Stored:
 		fields := int64(len(m.Sampling.Fields)) // they never go to the disk
 		if !h.store.Spills(now) {
-			return h.keepsInMemory(fields + int64(m.Expected*h.copyBytes))
+			return h.keepsInMemory(fields + int64((m.Expected-shared)*h.copyBytes))
 		}
 		return fields < h.bytesFor(0) || h.keepsInMemory(fields)
 	case m.Role == wire.Current:
@@ -149,7 +151,7 @@ func (h *Holder) loadedBytes() (bytes int64) {
 			bytes += h.bytesOf(b, max(b.expected, b.room))
 		}
 	}
-	return bytes
+	return bytes + h.standbyPrefixBytes()
 }
 
 // loadTime is wire.Report.Loads.
@@ -157,7 +159,7 @@ func (h *Holder) loadTime() time.Duration {
 	positions := 0
 	for i := 0; h.stats.Spares > 0 && i < len(h.bindings); i++ {
 		if b := h.bindings[i]; b.role == wire.Copying && !b.cold && b.owner != nil && !b.shelved {
-			positions += b.loadTo - b.loadFrom
+			positions += b.inStore()
 		}
 	}
 	return time.Duration(float64(positions) * h.costs.Import.Slope)
@@ -186,12 +188,14 @@ func (h *Holder) reserve(b *binding, counted bool) {
 	if b.isBatch() {
 		total = &h.memory.batch.reserved
 	}
+	before := b.countsAsRunning()
 	*total -= b.reserved
 	b.reserved = 0
 	if counted && !b.owner.absent {
 		b.reserved = h.bytesOf(b, max(b.expected, b.target, b.room))
 	}
 	*total += b.reserved
+	h.countRunning(b.base, b.countsAsRunning()-before)
 }
 
 func (h *Holder) setClaim(b *binding, room int, bytes int64) {
@@ -395,7 +399,7 @@ func (b *binding) isExpendable(now clock.Time) bool {
 
 // standbyBytes is the most that dropStandbys could free.
 func (h *Holder) standbyBytes(now clock.Time) int64 {
-	bytes := h.overflow()
+	bytes := h.overflow() + h.standbyPrefixBytes()
 	for _, b := range h.bindings {
 		if b.isExpendable(now) {
 			bytes += b.claimed
@@ -413,7 +417,7 @@ func (h *Holder) dropStandbys(needy *binding, bytes int64, evenCold bool, now cl
 		if needy.isBatch() && !b.isBatch() {
 			continue
 		}
-		frees := h.holdsMemory(b) || b.fetched > 0 || evenCold && b.claimed+h.overflow() > 0
+		frees := h.holdsMemory(b) || b.fetched > 0 || evenCold && (b.claimed+h.overflow() > 0 || b.keepsIdlePrefix(needy))
 		if frees && b.isExpendable(now) {
 			h.giveUp(b, wire.Full, now)
 		}

@@ -77,11 +77,15 @@ func (h *Holder) withoutParted(makers wire.Makers) wire.Makers {
 
 // trusts reports whether a binding may start from a chunk.
 func (h *Holder) trusts(b *binding, c *store.Chunk) bool {
-	runsAt := h.links.Instance()
+	return h.judgement.ledger.Trusts(c.Doubts, uint32(h.runsAt(b))) || c.Key().IsPrivate()
+}
+
+// runsAt is the instance that runs a binding's stream at this stage.
+func (h *Holder) runsAt(b *binding) uint64 {
 	if b.role == wire.Copying && b.source.Binding != 0 {
-		runsAt = b.source.Holder.Instance
+		return b.source.Holder.Instance
 	}
-	return h.judgement.ledger.Trusts(c.Doubts, uint32(runsAt)) || c.Key().IsPrivate()
+	return h.links.Instance()
 }
 
 // forgetDoubted makes way for a binding's own chunk, if it could not have used the stored one. That may never pass.

@@ -229,7 +229,7 @@ func (h *Holder) finishSeal(b *binding) {
 	}
 	b.sealing = nil
 	b.in.Seal(&h.coder)
-	b.undecided = nil // the answer must stay true
+	h.stopDeciding(b) // the answer must stay true
 	consumed := wire.Mark{Length: b.in.Cursor, Sum: b.inSums.at[b.in.Cursor]}
 	h.coder.Send(b.owner.link, &wire.Sealed{Pair: m.Pair, Consumed: consumed, Number: m.Number})
 }

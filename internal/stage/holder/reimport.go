@@ -17,9 +17,14 @@ const longHistory = 2 * time.Second
 
 // reimport is what a binding keeps until it has taken over and made its last import.
 type reimport struct {
-	spent    []*store.Chunk // those that have entered the engine, from the first on
+	spent    []*store.Chunk // those that have entered the engine, from the first on; nil for a shared prefix
 	length   int            // their positions, and those of a last chunk that is still being filled
 	failedAt int            // the end of the last import that failed
+}
+
+// startAfter is for a binding whose first chunks, of some length, came from a shared prefix.
+func (r *reimport) startAfter(chunks, length int) {
+	r.spent, r.length = make([]*store.Chunk, chunks), length
 }
 
 // spend follows some positions of a stored chunk into the engine, and lets go of the chunk once it is of no more use.
@@ -67,7 +72,9 @@ func (h *Holder) settleSpent(b *binding) {
 func (h *Holder) releaseSpent(b *binding) {
 	r := &b.reimport
 	for _, c := range r.spent {
-		h.store.Release(c, false)
+		if c != nil {
+			h.store.Release(c, false)
+		}
 	}
 	if tail := len(r.spent); r.length%h.chunkPositions > 0 && !b.loading() {
 		h.store.Release(b.stored[tail], true)
@@ -87,7 +94,7 @@ func (h *Holder) freeSpent(bytes int64) {
 
 // unwritten counts the spent chunks that take memory. A disk writes them in order.
 func (r *reimport) unwritten() int {
-	return len(r.spent) - sort.Search(len(r.spent), func(i int) bool { return !r.spent[i].Written() })
+	return len(r.spent) - sort.Search(len(r.spent), func(i int) bool { return r.spent[i] != nil && !r.spent[i].Written() })
 }
 
 // spentBytes is what freeSpent could free.

@@ -109,6 +109,7 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 		b.log.Forget(b.delivered)
 	}
 	b.setFields("")
+	h.setBase(b, nil)
 	h.setClaim(b, 0, h.remnantBytes(b))
 	h.countResults(b, b.claimed)
 	h.unlist(b)

@@ -40,6 +40,8 @@ type reports struct {
 	loads   time.Duration // likewise
 	extras  wire.Extras   // likewise
 	longest int64         // likewise
+	sharing wire.Sharing  // likewise
+	saved   int64         // see savedBytes
 	working int
 
 	weighedAt, reconnectedAt clock.Time
@@ -133,6 +135,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	if fresh {
 		r.weighedAt, r.loaded, r.loads = now, h.loadedBytes(), h.loadTime()
 		r.extras, h.memory.batch.extras, r.longest = h.finalSizes()
+		r.sharing, r.saved = h.sharingReport(), h.savedBytes()
 		h.memory.batch.unsent = h.unsentBatchBytes()
 	}
 	report := h.scheduler.Report(fresh, now)
@@ -140,7 +143,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Term, report.Others, report.Cores = o.term, h.stats.Live-o.live, h.config.Cores
 	report.Memory, report.Largest, report.Reserved = capacityOf(h.memory.wanted), capacityOf(h.memory.largest), h.stats.ReservedBytes
 	report.Diskless, report.Most, report.WarmUpPace = !h.store.Holds(report.Memory), h.memory.most+h.noteCopies()*r.extras.Notes, h.config.WarmUpPace
-	report.WarmUpCall = h.config.WarmUpCall
+	report.WarmUpCall, report.Sharing, report.Most = h.config.WarmUpCall, r.sharing, report.Most-r.saved
 	report.Held, report.Kept, report.Loaded = h.capacity()-h.free()-h.spare()-h.memory.batch.claimed, h.store.Kept(), r.loaded
 	report.Batch.Live, report.Batch.Reserved = h.memory.batch.live, h.memory.batch.reserved
 	report.Batch.Extras = h.memory.batch.extras.Weight(h.config.Spec, h.config.Stage)

@@ -95,7 +95,7 @@ type View struct {
 func (b *binding) View() View {
 	return View{
 		Role: b.role, Cursor: b.in.Cursor, Length: b.log.Len(), Prompt: b.prompt, Known: b.known, Resume: b.resume, Target: b.target,
-		WorkFrom: b.workFrom, LoadTo: b.loadTo, WorkSince: b.workSince, QueuedAt: b.queuedAt,
+		WorkFrom: b.workFrom, LoadTo: max(b.loadTo, b.wanted), WorkSince: b.workSince, QueuedAt: b.queuedAt,
 		Urgent: b.urgent, PacedLoad: b.pacedLoad, PutOff: b.putOff, SteppedAt: b.steppedAt,
 	}
 }
@@ -111,6 +111,7 @@ func (h *Holder) Bindings() []*Binding { return h.bindings }
 // EachBehind visits the bindings that are short of their target, and returns how many positions of
 // running generations no standby has been sent. It reads far less of the others than a View does.
 func (h *Holder) EachBehind(visit func(*Binding)) (uncopied int) {
+	var shared uncopiedPrefixes
 	for _, b := range h.bindings {
 		if b.owner == nil {
 			continue
@@ -120,7 +121,11 @@ func (h *Holder) EachBehind(visit func(*Binding)) (uncopied int) {
 		}
 		if b.role == wire.Current && !b.isBatch() {
 			uncopied += max(b.computed()-b.copied, 0)
+			shared.add(b)
 		}
+	}
+	if h.copiesLog { // or else rebuilds share nothing
+		uncopied -= shared.spared
 	}
 	return uncopied
 }

@@ -157,7 +157,7 @@ func (h *Holder) isStalled(b *binding, now clock.Time) bool {
 func (h *Holder) occupants(needy *binding, now clock.Time) (occupants []occupant) {
 	for _, b := range h.bindings {
 		counts := b.role == wire.Current || b.isSavedVictim()
-		if bytes := h.freeable(b, now); counts && b != needy && bytes > 0 {
+		if bytes := h.freeable(b, now) + h.freeableOfBase(b, needy); counts && b != needy && bytes > 0 {
 			use := h.useOf(b, needy.waited(now), now)
 			occupants = append(occupants, occupant{binding: b, seniority: b.seniority(), bytes: bytes, use: use, idle: now - b.idleSince()})
 		}
@@ -167,7 +167,9 @@ func (h *Holder) occupants(needy *binding, now clock.Time) (occupants []occupant
 
 // freeable is about what a binding would free by handing back. Its fields, its notes and the outputs that it has yet to send stay.
 func (h *Holder) freeable(b *binding, now clock.Time) int64 {
-	logBytes := func(from int) int64 { return int64(b.log.Len()-max(from, b.log.First())) * int64(h.outBytes) }
+	logBytes := func(from int) int64 {
+		return int64(max(b.log.Len()-max(from, h.ownLogStart(b)), 0)) * int64(h.outBytes)
+	}
 	switch {
 	case h.hasLeftLog(b):
 		return logBytes(0)

@@ -90,7 +90,7 @@ func (h *Holder) addFeed(b *binding, f *feed, now clock.Time) {
 	if slices.ContainsFunc(b.feeds, func(later *feed) bool { return later.Pair() == f.Pair() && later.changes > f.changes }) {
 		return
 	}
-	if b.undecided != nil && !f.copying {
+	if b.undecided != nil && !f.copying && !h.copiesLog {
 		h.reuseForReader(b, f.Next(), now)
 	}
 	if !h.matches(b, &f.consumed, now) {

@@ -21,11 +21,12 @@ const (
 	readPatience = time.Second
 )
 
-// startFromStore starts a new binding from a stored turn or a running prompt, if there is one.
+// startFromStore starts a new binding from a shared prefix, a stored turn or a running prompt, if there is one.
 func (h *Holder) startFromStore(b *binding, m *wire.Bind, now clock.Time) {
 	h.cache.idle.continued(m.Keys)
-	b.source = m.Source // see trusts
-	if b.role == wire.Current {
+	b.source, b.keys = m.Source, h.sharableKeys(m.Keys, b.prompt) // see trusts
+	shared := h.likelyShared(m, now)
+	if b.role == wire.Current && shared == 0 {
 		h.borrow(wire.PromptKeys(h.config.Spec, m.Keys, b.firstToken()), now)
 	}
 	// From firstToken on, positions yield tokens, which a turn with a longer prompt did not store.
@@ -36,35 +37,66 @@ func (h *Holder) startFromStore(b *binding, m *wire.Bind, now clock.Time) {
 	switch {
 	case b.role == wire.Rebuilding:
 		if h.copiesLog { // or else it may be rebuilt for the sake of its log
-			h.reuseStored(b, m.Keys, min(m.Limit, b.reusable), now)
+			h.choose(b, m.Keys, min(m.Limit, b.reusable), now)
 		}
 		h.reportReady(b)
 	case h.copiesLog:
-		h.reuseStored(b, m.Keys, b.reusable, now)
+		h.choose(b, m.Keys, b.reusable, now)
 	case b.role == wire.Copying:
-		h.reuseStored(b, m.Keys, min(m.Limit, b.reusable), now)
-	case len(m.Keys) > 0 && h.store.Named(m.Keys[0]) != nil:
+		h.choose(b, m.Keys, min(m.Limit, b.reusable), now)
+	case shared > 0 || len(m.Keys) > 0 && h.store.Named(m.Keys[0]) != nil:
 		b.undecided = m.Keys // state that comes with no log cannot feed a reader that has less
+		h.setLeader(b, nil, shared)
 	}
+}
+
+// choose starts a binding from the most that the holder has of its history, up to some positions, and reports
+// whether it has. Otherwise the binding is undecided, and follows a leader.
+func (h *Holder) choose(b *binding, keys []wire.Key, most int, now clock.Time) bool {
+	b.undecided, b.reusable = keys, most
+	base, waits := h.follow(b, now)
+	if !waits {
+		b.undecided = nil
+		h.setBase(b, base)
+		h.reuseStored(b, keys, most, now)
+	}
+	return !waits
 }
 
 // reuseForReader starts an undecided binding, now that its reader has asked for the log from a position on.
 func (h *Holder) reuseForReader(b *binding, from int, now clock.Time) {
-	keys := b.undecided
-	b.undecided = nil
-	h.reuseStored(b, keys, min(from, b.reusable), now)
+	b.reusable = min(from, b.reusable)
+	h.decide(b, now)
+}
+
+// decide is choose for a binding that has been undecided since it was bound.
+func (h *Holder) decide(b *binding, now clock.Time) {
+	unclaimed := b.wanted > 0
+	if !h.choose(b, b.undecided, b.reusable, now) {
+		return
+	}
 	b.workFrom = b.in.Cursor
+	h.list(b)
+	if unclaimed && !b.cold {
+		h.claimFirst(b, now)
+	}
 	h.connect(b, now)
 	h.finishSeal(b)
 	h.schedule(b, now)
 }
 
-// reuseStored starts a binding from the longest stored prefix of its history, of at most some positions.
+// reuseStored starts a binding from its base, and the longest stored part of its history after that, up to some positions.
 func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Time) {
-	if len(keys) == 0 || h.store.Shunned(now) {
-		return
+	if base := b.base; base != nil {
+		b.stored = make([]*store.Chunk, len(base.keys))
+		b.addMakers(base.makers...)
+		b.doubts = b.doubts.With(base.doubts)
+		b.inSums = base.inSums.prefix(base.prompt)
 	}
-	for _, key := range keys[:min(len(keys), most/h.chunkPositions)] {
+	if h.store.Shunned(now) {
+		most = b.baseLength()
+	}
+	for _, key := range keys[len(b.stored):min(len(keys), most/h.chunkPositions)] {
 		c := h.store.Find(key, now)
 		if c == nil {
 			break
@@ -87,8 +119,13 @@ func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Ti
 		return
 	}
 	b.loadTo, b.in.Cursor, b.found = length, length, length
-	b.inSums.at = append(b.inSums.at, make([]uint32, length-1)...) // imports fill these in
-	b.inSums.push(b.stored[len(b.stored)-1].InSum)
+	if stored := length - b.baseLength(); stored > 0 {
+		b.inSums.at = append(b.inSums.at, make([]uint32, stored-1)...) // imports fill these in
+		b.inSums.push(b.stored[len(b.stored)-1].InSum)
+	}
+	if b.base != nil && b.reserved > 0 {
+		h.reserve(b, true)
+	}
 	h.noteReuse(b, &wire.Reused{}, now)
 }
 
@@ -104,12 +141,13 @@ func (h *Holder) noteReuse(b *binding, m *wire.Reused, now clock.Time) {
 	if i := slices.Index(h.job.bindings, b); b.stepping && i >= 0 {
 		m.Results = h.job.steps[i].Position + h.job.steps[i].Count
 	}
-	switch b.role {
-	case wire.Current:
+	switch {
+	case b.activated && !m.Heir:
+	case b.role == wire.Current:
 		m.After, m.Followed = h.followed(b)
 		m.Stateless, m.Stop = b.stateless, b.stop
 		h.coder.Send(b.owner.link, m)
-	case wire.Copying: // it matters only once the copy has taken over
+	case b.role == wire.Copying: // it matters only once the copy has taken over
 		h.coder.SendLater(b.owner.link, m)
 	}
 }
@@ -165,6 +203,10 @@ func (h *Holder) fetchUpTo(b *binding, end int) {
 func (h *Holder) startImport(b *binding, limit int, now clock.Time) {
 	if b.copiesPrincipal() {
 		h.copyPrincipal(b, limit)
+		return
+	}
+	if b.awaitsBase() {
+		h.importBase(b)
 		return
 	}
 	size := h.chunkPositions
@@ -276,8 +318,11 @@ func (h *Holder) readTime(b *binding) time.Duration {
 	if b.owner == nil || b.room == 0 || b.cold || b.copiesPrincipal() {
 		return 0
 	}
-	return h.store.ChunkTime() * time.Duration(b.loadTo-b.loadFrom) / time.Duration(h.chunkPositions)
+	return h.store.ChunkTime() * time.Duration(b.inStore()) / time.Duration(h.chunkPositions)
 }
+
+// inStore is the positions that a binding has yet to bring from the store.
+func (b *binding) inStore() int { return max(b.loadTo-max(b.loadFrom, b.baseLength()), 0) }
 
 func (h *Holder) releaseStored(b *binding) {
 	h.releaseSpent(b)

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/internal/wire/flow"
@@ -18,6 +19,11 @@ func newSums(expected int) sums { return sums{at: make([]uint32, 1, expected+1)}
 func (s *sums) push(sum uint32) { s.latest, s.at = sum, append(s.at, sum) }
 
 func (s *sums) truncate(length int) { s.latest, s.at = s.at[length], s.at[:length+1] }
+
+// prefix returns a copy of the checksums up to a length.
+func (s *sums) prefix(length int) sums {
+	return sums{latest: s.at[length], at: slices.Clone(s.at[:length+1])}
+}
 
 func (s *sums) extend(records []byte, size int) {
 	for ; len(records) > 0; records = records[size:] {

@@ -22,6 +22,7 @@ const (
 // What only leaves goes to a standby (feed), or else into the store.
 type transfer struct {
 	from, to     *binding
+	base         *binding // the prefix that is forked for to, in place of any bytes
 	feed         *feed
 	start, count int
 	bytes        []byte
@@ -96,6 +97,9 @@ func (b *binding) ImportIsWatched() bool {
 func (t *transfer) binding() *binding { return cmp.Or(t.from, t.to) }
 
 func (t *transfer) run(engine model.Engine, stateBytes int) error {
+	if t.base != nil {
+		return t.to.forkFrom(engine, t.base.state, t.base.prompt)
+	}
 	state := t.bytes[:t.count*stateBytes]
 	if t.from != nil {
 		t.from.state.Export(state, t.start, t.count)
@@ -142,6 +146,8 @@ func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 	}
 	switch {
 	case t.err != nil:
+	case t.base != nil:
+		h.finishImportOfBase(t.to, now)
 	case t.to != nil:
 		h.finishImport(t, parts, now)
 	case t.feed != nil:

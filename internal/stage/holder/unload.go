@@ -76,7 +76,7 @@ func (h *Holder) stopUnloading(b *binding, now clock.Time) {
 
 // chunksOf is how many chunks a binding takes when it is unloaded.
 func (h *Holder) chunksOf(b *binding) int {
-	return (b.log.Len() + h.chunkPositions - 1) / h.chunkPositions
+	return (max(b.log.Len()-b.baseLength(), 0) + h.chunkPositions - 1) / h.chunkPositions
 }
 
 // advanceUnloading takes the standby through its stages: no job uses it, it is saved, its state is closed.
@@ -90,11 +90,12 @@ func (h *Holder) advanceUnloading(now clock.Time) {
 		h.store.RestDisk(now)
 		h.stopUnloading(b, now)
 	case b.saving == nil && b.pins == 0: // an import may still add to the log
-		b.saving = &saving{end: b.log.Len(), awaited: true}
+		shared := min(b.baseLength(), b.log.Len()) // its base stays in the engine
+		b.saving = &saving{chunks: make([]*store.Chunk, shared/h.chunkPositions), next: shared, end: b.log.Len(), awaited: true}
 		for range h.chunksOf(b) {
 			b.saving.chunks = append(b.saving.chunks, h.store.Promise(b))
 		}
-		if b.log.Len() > 0 {
+		if b.log.Len() > shared {
 			h.offerSave(b)
 		}
 	case b.saving != nil && b.saving.next >= b.saving.end && b.pins == 0:
@@ -165,11 +166,21 @@ func (h *Holder) reload(now clock.Time) {
 			continue
 		}
 		if taken == 0 {
-			taken = max(h.capacity()-h.free()-h.spare(), h.stats.ReservedBytes+h.loadedBytes())
+			taken = h.takenBytes()
 		}
-		if bytes := h.bytesOf(b, max(b.expected, b.computed())); 4*(taken+bytes) < 3*h.capacity() && len(h.memory.waiting) == 0 {
+		if bytes := h.bytesOf(b, max(b.expected, b.computed())); h.mayLoadUpTo(taken + bytes) {
 			taken, b.crowded = taken+bytes, false
 			h.load(b, wire.InTime, now)
 		}
 	}
+}
+
+// takenBytes is the memory that is in use, or is expected to be.
+func (h *Holder) takenBytes() int64 {
+	return max(h.capacity()-h.free()-h.spare(), h.stats.ReservedBytes+h.loadedBytes())
+}
+
+// mayLoadUpTo reports whether standbys may leave the store, if some bytes would then be taken.
+func (h *Holder) mayLoadUpTo(taken int64) bool {
+	return 4*taken < 3*h.capacity() && len(h.memory.waiting) == 0
 }

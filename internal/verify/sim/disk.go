@@ -38,7 +38,7 @@ func (d *disk) Discard(offset, bytes int64) {
 func (p *process) holderConfig() holder.Config {
 	w := p.world
 	config := holder.Config{
-		Spec: w.spec, Stage: p.info.Stage, Limits: p.engine.limits, Overlaps: p.engine.overlaps, Memory: w.memory, KeepTurns: w.keepTurns, Cores: w.cores,
+		Spec: w.spec, Stage: p.info.Stage, Limits: p.engine.limits, Overlaps: p.engine.overlaps, ForkBlock: p.engine.forkBlock, Memory: w.memory, KeepTurns: w.keepTurns, Cores: w.cores,
 		CPUTimes: p.cpuTimes, IdleTime: p.idleTime, Window: w.window, Audit: p, Logger: cmp.Or(w.stageLog, quiet),
 	}
 	if !w.unwarmed {

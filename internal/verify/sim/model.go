@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/model"
@@ -47,6 +48,7 @@ type device struct {
 	exportPace                       time.Duration // of each position
 	limits                           model.Limits
 	overlaps                         bool // see model.Overlapping
+	forkBlock                        int  // see model.Forking
 }
 
 // usage is what one job has asked of the engine.
@@ -186,6 +188,27 @@ func (e *engine) NewState(sampling model.Sampling) model.State {
 		w.problem("%v opened a state with a sampling that no request has", e.process)
 	}
 	return &state{engine: e, counter: counter, seed: seed, fields: sampling.Fields, last: e.process.world.firstWord(seed)}
+}
+
+// ForkBlock implements model.Forking.
+func (e *engine) ForkBlock() int { return e.forkBlock }
+
+// Fork implements model.Forking. It copies the words, which are far fewer bytes than the positions stand for.
+func (e *engine) Fork(source model.State, count int, sampling model.Sampling) (model.State, error) {
+	w := e.process.world
+	from, _ := source.(*state)
+	switch {
+	case from.spoilt && e.process.overlapped(), e.broken, e.flaky > 0 && w.chance(e.flaky):
+		return nil, errInjected
+	case from.engine == nil || from.spoilt || count > len(from.words) || count%e.forkBlock != 0:
+		w.problem("%v forked %d positions of a state that has %d, or is closed or spoilt", e.process, count, len(from.words))
+		return nil, errInjected
+	}
+	w.reach(sharedPrefix)
+	e.open++
+	e.job.states++
+	words := slices.Clone(from.words[:count])
+	return &state{engine: e, counter: &e.open, seed: uint32(sampling.Seed), fields: sampling.Fields, last: words[count-1], words: words, joined: from.joined}, nil
 }
 
 // Limits implements model.Limited.

@@ -89,7 +89,7 @@ func (w *workload) setup(options replayOptions) setup {
 		stages: c.Stages, window: holder.DefaultWindow / options.shrink, memory: int64(memory), permit: cmp.Or(options.permit, steer.DefaultPermit),
 		stepDelay: milliseconds(c.StepDelayMS), cost: times(positionCost(c.Work), 1/options.scale), costs: costs,
 		byteWeight: float64(options.shrink) / options.scale,
-		device:     device{callCost: milliseconds(c.CallCostMS), exportCost: milliseconds(c.ExportCostMS), overlaps: c.CallCostMS > 0}, latency: 100 * time.Microsecond, vouches: true,
+		device:     device{callCost: milliseconds(c.CallCostMS), exportCost: milliseconds(c.ExportCostMS), overlaps: c.CallCostMS > 0, forkBlock: 1}, latency: 100 * time.Microsecond, vouches: true,
 		activationBytes: c.ActivationBytes / options.shrink, stateBytes: c.StateBytes / options.shrink, stateIgnoresSampling: true,
 		maxPositions: 128 << 10, maxGenerations: int(math.Ceil(20_000 * options.scale)), eventLimit: math.MaxInt, unchecked: !options.check,
 	}
