@@ -191,9 +191,9 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 		return nil
 	case request.Batch:
 		return f.admitsBatch(h, request, positions, now)
-	case !HasRoom(h, max(f.Bytes(h.Stage, request), spare)):
+	case !HasRoom(h, max(f.Bytes(h, request), spare)):
 		return memoryLimit
-	case !HasRoom(h, f.Bytes(h.Stage, request)+r.Loaded) && !f.standbysGiveWay(h):
+	case !HasRoom(h, f.Bytes(h, request)+r.Loaded) && !f.standbysGiveWay(h):
 		return memoryLimit
 	case !f.extrasFit(h, request):
 		return extrasLimit(request)

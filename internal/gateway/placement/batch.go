@@ -49,9 +49,9 @@ func (f *Fleet) admitsBatch(h *Holder, request *Request, positions int, now cloc
 		return idleLimit
 	case !f.extrasFit(h, request):
 		return extrasLimit(request)
-	case allLive(h) == 0 && HasRoom(h, f.Bytes(h.Stage, request)+r.Loaded): // so that any size gets in
+	case allLive(h) == 0 && HasRoom(h, f.Bytes(h, request)+r.Loaded): // so that any size gets in
 		return nil
-	case f.fullness(h, f.Bytes(h.Stage, request)) > fill, wait > times(wire.MaxWait, fill):
+	case f.fullness(h, f.Bytes(h, request)) > fill, wait > times(wire.MaxWait, fill):
 		return idleLimit
 	case !f.resendsInTime(h, request):
 		return fieldsLimit

@@ -34,7 +34,7 @@ func (f *Fleet) Claims(route []*Holder, request *Request, now clock.Time) (claim
 		fillsStage := stage.domains > 0 && (stage.added+bytes)*int64(gateways) > stage.unused(bytes)
 		fillsHolder := bytes*int64(gateways) > h.Report.Memory-f.claimed(h)
 		if fillsStage || fillsHolder || drained(h, h.Report.Backlog, now)+f.likelyTime(h, positions) > ownPart {
-			room := wire.Room{Generations: 1, Bytes: f.Bytes(h.Stage, request)}
+			room := wire.Room{Generations: 1, Bytes: f.Bytes(h, request)}
 			room.Positions[wire.PromptSize(timeFor(h, positions))] = int64(positions)
 			claims = append(claims, Claim{Room: room, For: h, At: h})
 		}

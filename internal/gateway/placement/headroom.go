@@ -146,9 +146,9 @@ func (f *Fleet) claimed(h *Holder) int64 {
 // claim is what a request adds to claimed.
 func (f *Fleet) claim(h *Holder, request *Request) int64 {
 	if h.Report.Diskless {
-		return f.most(h.Stage, request)
+		return f.most(h.Stage, request) - f.sharedBytes(h, &request.Prompt)
 	}
-	return f.bytes(h.Stage, request.Expected+request.Growth) + request.Extras.Fields
+	return f.bytes(h.Stage, request.Expected+request.Growth) + request.Extras.Fields - f.sharedBytes(h, &request.Prompt)
 }
 
 // pinned is the memory of standbys that have no disk to go to.
@@ -309,13 +309,14 @@ func (f *Fleet) hasHeir(h *Holder, request *Request) bool {
 
 // ChargeRequest counts a new generation with some positions to compute, until its holder's reports do.
 func (f *Fleet) ChargeRequest(h *Holder, request *Request, positions int) {
+	defer f.expectShared(h, &request.Prompt)
 	if request.Batch {
-		chargeBatch(h, f.Bytes(h.Stage, request), positions)
+		chargeBatch(h, f.Bytes(h, request), positions)
 		h.Report.Batch.Extras += request.Extras.Weight(f.spec, h.Stage)
 		return
 	}
 	room, bytes := &f.headroom[h.Stage], f.claim(h, request)
 	room.used, room.added = room.used.plus(amount{bytes, 1}), room.added+bytes
-	Charge(h, f.Bytes(h.Stage, request), positions)
+	Charge(h, f.Bytes(h, request), positions)
 	f.ChargeGrowth(h, request)
 }

@@ -61,6 +61,7 @@ type Request struct {
 	Unproven bool
 	// Common is a prefix that several replicas have. It draws the request nowhere, and is no work for them.
 	Common Prefix
+	Prompt Prompt
 	// Accepted means that it is no new work: it goes to the warm holders, and no load refuses it.
 	Accepted bool
 	// Batch means that it may have only what is idle, and Returns that it is such work that was preempted.
@@ -86,16 +87,17 @@ func (r *Request) LeftIfWarm() int {
 
 // Left is the positions that a holder would compute, unless it is warm.
 func (r *Request) Left(h *Holder) int {
+	has := r.Prompt.SharedAt(h)
 	if r.Common.At(h) {
-		return r.Known - r.Common.Positions
+		has = max(has, r.Common.Positions)
 	}
-	return r.Known
+	return r.Known - has
 }
 
 // ToCompute is the positions that a holder of its route would compute.
 func (r *Request) ToCompute(h *Holder) int {
 	if h.Stage < len(r.Warm) && r.Warm[h.Stage] == h {
-		return r.LeftIfWarm()
+		return min(r.LeftIfWarm(), r.Known-r.Prompt.SharedAt(h))
 	}
 	return r.Left(h)
 }
@@ -122,9 +124,9 @@ func (f *Fleet) TooLarge(request *Request) bool {
 	})
 }
 
-// Bytes is the memory that a request is expected to take at a stage.
-func (f *Fleet) Bytes(stage int, request *Request) int64 {
-	return f.bytes(stage, request.Expected) + request.Extras.Fields
+// Bytes is the memory that a request is expected to take at a holder.
+func (f *Fleet) Bytes(h *Holder, request *Request) int64 {
+	return f.bytes(h.Stage, request.Expected) + request.Extras.Fields - f.sharedBytes(h, &request.Prompt)
 }
 
 func (f *Fleet) score(h *Holder, crowding time.Duration, now clock.Time) float64 {
@@ -140,7 +142,7 @@ func (f *Fleet) displacement(h *Holder, request *Request) float64 {
 	if request.Batch { // no other part of a score sees batch work
 		return f.fullness(h, 0)
 	}
-	if !request.Accepted || HasRoom(h, f.Bytes(h.Stage, request)+pinned(h)) {
+	if !request.Accepted || HasRoom(h, f.Bytes(h, request)+pinned(h)) {
 		return 0
 	}
 	return displacementCost * float64(f.spec.Stages)
@@ -269,6 +271,9 @@ func (f *Fleet) Route(route []*Holder, request *Request, now clock.Time) (*Repli
 	for stage := range route {
 		route[stage], _ = search.holderAt(home, stage)
 	}
+	if request.sharesAsMuch(route) {
+		return home, nil
+	}
 	if warm, _ := f.routeWarm(route, request, score, nil, now); warm != nil {
 		return warm, nil
 	}
@@ -287,7 +292,7 @@ func (f *Fleet) routeWarm(route []*Holder, request *Request, best float64, refus
 			return false
 		}
 		worth := min(storedPreference+float64(timeFor(h, request.Stored))/float64(backlogUnit), maxStoredPreference)
-		return h.Verdict == health.Serving && f.admits(h, request, request.LeftIfWarm(), now) == nil &&
+		return h.Verdict == health.Serving && f.admits(h, request, request.ToCompute(h), now) == nil &&
 			f.score(h, f.Replica(h).crowding, now) <= best+worth+f.unseen(h) // a guess does not outweigh a sure saving
 	}
 	for _, h := range request.Warm {

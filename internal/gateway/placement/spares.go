@@ -108,6 +108,9 @@ type Need struct {
 	Away *Holder
 	// Bytes are what it takes now, and Most what it could grow to.
 	Bytes, Most int64
+	// Prompt may spare it some of those at a holder, SharedBytes for each position.
+	Prompt      Prompt
+	SharedBytes int64
 	// Positions are to be recomputed.
 	Positions int
 	// Backup is preferred. It may be nil.
@@ -125,7 +128,11 @@ type Need struct {
 }
 
 func (n *Need) fits(h *Holder) bool {
-	return h != n.Away && HasRoom(h, n.Bytes) && CanHold(h, n.Most) && !n.Unwanted(h)
+	return h != n.Away && HasRoom(h, n.bytesAt(h)) && CanHold(h, n.Most) && !n.Unwanted(h)
+}
+
+func (n *Need) bytesAt(h *Holder) int64 {
+	return max(n.Bytes-int64(n.Prompt.SharedAt(h))*n.SharedBytes, 0)
 }
 
 func (n *Need) tolerates(v health.Verdict) bool {
@@ -158,7 +165,7 @@ func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 		if !fits {
 			score += 3 * tier
 		}
-		if !HasRoom(h, need.Bytes) { // worse than a peer that has declined a standby, since some stream would have to stop
+		if !HasRoom(h, need.bytesAt(h)) { // worse than a peer that has declined a standby, since some stream would have to stop
 			score += tier
 		}
 		if !fits && need.Unreachable(h) {
@@ -202,6 +209,9 @@ func (f *Fleet) CopySlowsRebuilds(from, to *Holder, now clock.Time) bool {
 
 // ChargeRebuild is Charge for an orphan of some holder.
 func (f *Fleet) ChargeRebuild(h *Holder, need Need, now clock.Time) {
+	if wire.CopiesLog(f.spec, h.Stage) { // or else a rebuild shares nothing
+		need.Bytes, need.Positions = need.bytesAt(h), max(need.Positions-need.Prompt.SharedAt(h), 0)
+	}
 	if need.Batch {
 		chargeBatch(h, need.Bytes, need.Positions)
 		return

@@ -205,7 +205,7 @@ func (s *Gateway) needOfStandby(p *place) placement.Need {
 		need.Bytes, need.Unwanted = bytes, func(h *health.Holder) bool { return unwanted(h) || h.Report.Held+bytes > h.Report.Memory }
 	}
 	if unwanted := need.Unwanted; s.onlyIfLoaded(p) {
-		need.Unwanted = func(h *health.Holder) bool { return !s.fleet.HasLastRoom(h, p.g.Length()) || unwanted(h) }
+		need.Unwanted = func(h *health.Holder) bool { return !s.fleet.HasLastRoom(h, s.ownLength(p, h)) || unwanted(h) }
 	}
 	return need
 }
@@ -222,10 +222,12 @@ func (s *Gateway) newPlace(p *place, need placement.Need, limit int) *health.Hol
 		_, stored = s.prefixes.Find(p.g.Keys(), wire.ChunkPositions(s.config.Spec), p.now)
 	}
 	worthFinding := placement.RebuildTime(p.holder, stored.Positions) >= wire.SecuredEvery
-	bytes := wire.Reservation(s.config.Spec, p.stage, max(p.g.Length(), p.plan.expected))
+	growth := max(p.plan.expected-p.g.Length(), 0)
 	lent, _ := s.lentStandby(p)
 	site := func(h *health.Holder) placement.Site {
+		bytes := wire.Reservation(s.config.Spec, p.stage, s.ownLength(p, h)+growth)
 		site, warm := s.site(p, h), worthFinding && stored.At(h) || lent != nil && at(lent) == h
+		warm = warm || p.g.Length()-s.ownLength(p, h)+wire.HintEvery > p.plan.saved && s.ownLength(p, h) < p.g.Length()
 		site.Full, site.Cold = !placement.KeepsStandby(h, bytes), (worthFinding || lent != nil) && !warm
 		return site
 	}
@@ -257,7 +259,7 @@ func (s *Gateway) protect(p *place) {
 		s.addSecondCopy(p)
 	}
 	if b := p.spare(); b != nil && b.Stored() && s.shouldLoad(p, b) {
-		placement.ChargeLoaded(at(b), wire.Reservation(s.config.Spec, p.stage, p.g.Length()))
+		placement.ChargeLoaded(at(b), wire.Reservation(s.config.Spec, p.stage, s.ownLength(p, at(b))))
 		s.Load(b, wire.InTime, p.now)
 	}
 }
@@ -293,12 +295,12 @@ func (s *Gateway) startStandby(p *place, to *health.Holder) {
 		return
 	}
 	if !s.fleet.CopySlowsRebuilds(p.holder, to, p.now) || !movable(p.g, p.holder) || p.g.Held() {
-		s.startCopy(p, to, owner.Spare{Stored: !s.fleet.KeepsLoaded(p.holder, to, p.g.Length()) && !s.onlyIfLoaded(p)})
+		s.startCopy(p, to, owner.Spare{Stored: !s.fleet.KeepsLoaded(p.holder, to, s.ownLength(p, to)) && !s.onlyIfLoaded(p)})
 	}
 }
 
 func (s *Gateway) shouldLoad(p *place, b *owner.Binding) bool {
-	h, length := at(b), p.g.Length()
+	h, length := at(b), s.ownLength(p, at(b))
 	atLeisure := b.Ready() && !p.g.Fresh() && s.fleet.RebuildWait(h, p.now) == 0
 	return s.fleet.KeepsLoaded(p.holder, h, length) || atLeisure && s.fleet.LoadsAtLeisure(p.holder, h, length)
 }
@@ -311,7 +313,7 @@ func (s *Gateway) startCopy(p *place, to *health.Holder, kind owner.Spare) {
 	if p.plan.rests(p.stage, p.now) || !p.mayCopy() || s.waitsForLink(p.g, peerOf(to), kind.Urgent) {
 		return
 	}
-	bytes := wire.Reservation(s.config.Spec, p.stage, p.g.Length()) + p.plan.extras.Fields
+	bytes := wire.Reservation(s.config.Spec, p.stage, s.ownLength(p, to)) + p.plan.extras.Fields
 	if kind.Urgent {
 		placement.Charge(to, bytes, 0)
 	} else if !kind.Stored || to.Report.Diskless {

@@ -31,6 +31,8 @@ func (s *Gateway) findWarm(request *placement.Request, earlier owner.Whereabouts
 	}
 	size := wire.ChunkPositions(s.config.Spec)
 	keys = keys[:min(len(keys), (request.Known-1)/size)]
+	request.Prompt = placement.Prompt{Keys: keys, ChunkPositions: size}
+	_, request.Prompt.Repeated = s.running.Longest(keys, func(*owner.Generation) int { return wire.MaxKeys })
 	latest, several := s.prefixes.Find(keys, size, now)
 	request.Stored, request.Common = latest.Positions, several
 	// Hints are too coarse to tell whether less than wire.HintEvery more is stored too.
@@ -97,4 +99,18 @@ func (s *Gateway) earlierHolders(where owner.Whereabouts, stage int) (holder, st
 		return s.fleet.Find(stage, where.Holders[index])
 	}
 	return find(stage), find(s.config.Spec.Stages + stage)
+}
+
+// sharable names what a generation may share with others at a holder.
+func (s *Gateway) sharable(p *place) placement.Prompt {
+	return placement.Prompt{Keys: wire.PromptKeys(s.config.Spec, p.g.Keys(), p.plan.prompt-1), ChunkPositions: wire.ChunkPositions(s.config.Spec)}
+}
+
+// ownLength is the positions of a generation that a copy on a holder would need memory for.
+func (s *Gateway) ownLength(p *place, h *health.Holder) int {
+	if len(h.Report.Sharing.Prefixes) == 0 {
+		return p.g.Length()
+	}
+	prompt := s.sharable(p)
+	return p.g.Length() - prompt.SharedAt(h)
 }

@@ -32,6 +32,8 @@ type mode struct {
 	meddles bool
 	// stores: there are conversations, and memory is short.
 	stores bool
+	// crowds: many requests begin alike.
+	crowds bool
 	// patient: clients cannot resume, and so wait for a gateway that is away.
 	patient bool
 	// forks: the model is inexact, and streams are long enough to go different ways.

@@ -92,6 +92,7 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 		s.readTime = between(r, 20*time.Millisecond, time.Second)
 	}
 	s.device.overlaps = rand.New(rand.NewPCG(seed, 49)).IntN(3) == 0
+	s.device.forkBlock = oneOf(rand.New(rand.NewPCG(seed, 50)), 0, 1, 1)
 	s.notes = rand.New(rand.NewPCG(seed, 24)).IntN(3) == 0
 	if m.meddles && random.IntN(4) == 0 {
 		s.device.limits = model.Limits{Steps: 2, Positions: 20}
@@ -254,6 +255,9 @@ func shortenMemory(s *setup, random *rand.Rand) {
 func (w *world) drawClients(m *mode, crowd int) {
 	random := w.random
 	chats, rambles := m.stores || w.chance(0.2), m.stores && crowd == 0 && w.chance(0.3)
+	if m.crowds {
+		w.drawPrefixCrowd()
+	}
 	for i := range 1 + random.IntN(4) + crowd {
 		prompt, tokens, turns := 1+random.IntN(oneOf(random, 3, 20, 20, 200)), 1+random.IntN(24), 0
 		switch {

@@ -15,6 +15,7 @@ type situation uint8
 const (
 	storedPrefix situation = iota
 	runningPrefix
+	sharedPrefix
 	eviction
 	lostStore
 	preemption
