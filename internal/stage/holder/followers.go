@@ -77,6 +77,9 @@ func (b *binding) hasToFork(length int) bool {
 
 // mayFollow reports whether a leader has some positions, or would get them as soon as a binding could by itself.
 func (h *Holder) mayFollow(b, leader *binding, length int, now clock.Time) bool {
+	if !h.isWorthSharing(leader, length) {
+		return false
+	}
 	if leader.hasToFork(length) {
 		return true
 	}
@@ -123,9 +126,7 @@ func (h *Holder) follow(b *binding, now clock.Time) (base *binding, waits bool) 
 	case o.leader == nil:
 	case o.leader.forking:
 	case o.leader.hasToFork(o.length):
-		if !h.orderPrefix(o.leader, o.length) {
-			o.leader = nil
-		}
+		h.orderPrefix(o.leader, o.length)
 	case o.leader.cold:
 		h.load(o.leader, wire.InTime, now)
 	}
@@ -173,7 +174,7 @@ func (h *Holder) tendFollowers(now clock.Time) {
 // chooseAgain is for a spare that has become current. A standby that has nothing yet may share what it would rebuild.
 func (h *Holder) chooseAgain(b *binding, now clock.Time) {
 	b.activated, h.prefixes.changed = true, true
-	if b.received() > 0 || b.undecided != nil || len(b.keys) == 0 || !h.copiesLog || b.isolation.Pinned {
+	if b.received() > 0 || b.in.Source != 0 || b.undecided != nil || len(b.keys) == 0 || !h.copiesLog || b.isolation.Pinned {
 		return
 	}
 	h.delist(b)

@@ -156,26 +156,29 @@ type fork struct {
 	err          error
 }
 
-// orderPrefix has the first positions of a binding, or of a longer prefix, made into a prefix. It reports
-// whether there is the memory for that, which is little.
-func (h *Holder) orderPrefix(from *binding, length int) bool {
-	p := &binding{prompt: length, sharing: sharing{isPrefix: true, keys: from.keys[:length/h.chunkPositions]}}
-	sampling := from.sampling
-	if spec := &h.config.Spec; spec.StateIgnoresSampling {
-		sampling.Fields = sampling.Fields.Only(spec.StateFields)
-	}
-	p.setRequest(&wire.Bind{Sampling: sampling})
-	p.loadFrom, p.loadTo = length, length
+// orderPrefix has the first positions of a binding, or of a longer prefix, made into a prefix.
+//
+// A prefix claims only what its users are spared. Otherwise a generation that fits alone might not fit on one.
+// Its checksums and fields are among what the process may take beyond its limit: see isWorthSharing.
+func (h *Holder) orderPrefix(from *binding, length int) {
+	p := &binding{prompt: length, sampling: h.samplingOfPrefix(from), sharing: sharing{isPrefix: true, keys: from.keys[:length/h.chunkPositions]}}
 	p.log, p.inputs.queue = h.logPool.NewArray(), h.inputPool.NewArray()
-	overhead := h.bytesOf(p, length) - h.sharedBytes(length)
-	if !h.shrinkStore(overhead) {
-		return false
-	}
-	h.setClaim(p, 0, overhead)
 	from.forking = true
 	from.pins++
 	h.prefixes.ordered = append(h.prefixes.ordered, fork{from: from, prefix: p, source: from.state})
-	return true
+}
+
+func (h *Holder) samplingOfPrefix(from *binding) model.Sampling {
+	sampling := from.sampling
+	if spec := &h.config.Spec; spec.StateIgnoresSampling && sampling.Fields != "" {
+		sampling.Fields = sampling.Fields.Only(spec.StateFields)
+	}
+	return sampling
+}
+
+// isWorthSharing reports whether a prefix of a binding would save far more than the fields that its state needs.
+func (h *Holder) isWorthSharing(from *binding, length int) bool {
+	return 4*wire.FieldsBytes(h.samplingOfPrefix(from).Fields) <= h.sharedBytes(length-from.baseLength())
 }
 
 // addForks gives a job the prefixes that have been ordered. They take no time, so they need no scheduler.
@@ -220,7 +223,7 @@ func (h *Holder) finishFork(f *fork) {
 	p.inSums = from.inSums.prefix(p.prompt)
 	h.shareLog(p, from, p.prompt)
 	moved := h.sharedBytes(p.prompt - from.baseLength())
-	h.setClaim(p, p.prompt, p.claimed+moved)
+	h.setClaim(p, p.prompt, moved)
 	h.setBase(p, from.base)
 	h.setBase(from, p)
 	h.setClaim(from, from.room, from.claimed-moved)
@@ -284,11 +287,14 @@ func (h *Holder) finishImportOfBase(b *binding, now clock.Time) {
 	h.extended(b, length, false, now)
 }
 
-// releaseBase is for a binding that has given up its state. Its log may still have the base's blocks.
+// releaseBase is for a binding that has given up its state. The base's outputs would now count as its own, so it
+// forgets them, unless they are of its own steps and have yet to be delivered.
 func (h *Holder) releaseBase(b *binding) {
-	if !h.copiesLog || h.isLast() || b.log.First() >= min(b.baseLength(), b.log.Len()) {
-		h.setBase(b, nil)
+	if b.base != nil && !h.isLast() {
+		b.log.Forget(min(b.baseLength(), b.log.Len(), max(b.found, b.passedOn())))
+		h.wantRefill(b)
 	}
+	h.setBase(b, nil)
 }
 
 // ownLogStart is the first output that takes memory of a binding's own.
@@ -302,9 +308,6 @@ func (h *Holder) ownLogStart(b *binding) int {
 // freeableOfBase is a binding's share of the prefixes that it uses and a needy one does not. They come
 // free only with their last user, so a preemption may free less than this, and be followed by another.
 func (h *Holder) freeableOfBase(b, needy *binding) (bytes int64) {
-	if b.stateless && !h.hasLeftLog(b) {
-		return 0
-	}
 	users := int64(1)
 	for p := b.base; p != nil && !needy.uses(p); p = p.base {
 		users *= int64(p.users)
@@ -338,7 +341,7 @@ func (h *Holder) standbyPrefixBytes() (bytes int64) {
 func (h *Holder) savedBytes() (bytes int64) {
 	for _, p := range h.prefixes.all {
 		if p.running > 0 {
-			bytes += int64(p.running)*h.sharedBytes(p.prompt-p.baseLength()) - p.claimed
+			bytes += int64(p.running-1) * p.claimed
 		}
 	}
 	for _, b := range h.prefixes.followers {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ func (w *world) drawPrefixCrowd() {
 	random := w.random
 	system, seed := randomPrompt(random, 65+random.IntN(100)), uint64(random.Uint32())
 	documents := [][]model.Token{slices.Concat(system, randomPrompt(random, 70)), slices.Concat(system, randomPrompt(random, 140))}
-	spread := w.upTo(2 * time.Second)
+	spread, firstOfKey := w.upTo(2*time.Second), map[string]*client{}
 	for i := range 3 + random.IntN(8) {
 		request := owner.Request{
 			Prompt:    slices.Concat(oneOf(random, system, documents[0], documents[1], documents[1]), randomPrompt(random, random.IntN(20))),
@@ -26,6 +27,8 @@ func (w *world) drawPrefixCrowd() {
 		if w.chance(0.1) {
 			request.Client = "another key"
 		}
-		w.send(w.upTo(spread), request)
+		c := w.send(w.upTo(spread), request)
+		firstOfKey[request.Client] = cmp.Or(firstOfKey[request.Client], c)
+		c.twin = firstOfKey[request.Client]
 	}
 }

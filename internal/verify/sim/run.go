@@ -93,6 +93,9 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	}
 	s.device.overlaps = rand.New(rand.NewPCG(seed, 49)).IntN(3) == 0
 	s.device.forkBlock = oneOf(rand.New(rand.NewPCG(seed, 50)), 0, 1, 1)
+	if m.crowds {
+		s.device.forkBlock, s.keepTurns = 1, max(s.keepTurns, time.Second)
+	}
 	s.notes = rand.New(rand.NewPCG(seed, 24)).IntN(3) == 0
 	if m.meddles && random.IntN(4) == 0 {
 		s.device.limits = model.Limits{Steps: 2, Positions: 20}

@@ -95,6 +95,8 @@ func TestSeeds(t *testing.T) {
 					run = runForks
 				case *onlyMode == resumesMode.name:
 					run = runResumes
+				case *onlyMode == prefixesMode:
+					run = runWithPrefixes
 				case *onlyMode == tiersMode:
 					run = runInTiers
 				case *onlyMode == ticketsMode:
