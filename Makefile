@@ -15,19 +15,21 @@ build: ## Build bin/baton
 STARVED = TestAFloodHoldsUpNoRenewal
 # These judge leases and waits by the wall clock, so each has the cores to itself.
 TIMED = . ./openai ./proxy ./directory/etcd ./directory/etcd/member ./test/e2e
+# Their runs have one thread each, so the race detector would only slow them.
+SIMULATED = ./internal/verify/sim ./internal/verify/jurymodel
 
 .PHONY: test
 test: test-real test-sim ## Run the Go tests
 
 .PHONY: test-real
-test-real: ## Run all Go tests but the simulator's, with the race detector except in STARVED
-	go test -race -timeout 30m $$(go list ./... | grep -vxF "$$(go list $(TIMED) ./internal/verify/sim)")
+test-real: ## Run all Go tests but the simulated ones, with the race detector except in STARVED
+	go test -race -timeout 30m $$(go list ./... | grep -vxF "$$(go list $(TIMED) $(SIMULATED))")
 	go test -race -timeout 30m -p 1 -skip '^$(STARVED)$$' $(TIMED)
 	go test -run '^$(STARVED)$$' ./directory/etcd
 
 .PHONY: test-sim
-test-sim: ## Run the simulator's scripted tests, whose runs have one thread and so need no race detector
-	go test -timeout 30m ./internal/verify/sim
+test-sim: ## Run the simulator's scripted tests, and those of the jury's model
+	go test -timeout 30m $(SIMULATED)
 
 .PHONY: sim
 sim: ## Simulate SEEDS (20000) seeded runs with faults, from FIRST (0); SEED=n replays one in full; MODE picks one kind
