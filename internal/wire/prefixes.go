@@ -45,13 +45,9 @@ func (s *Sharing) fields(c *codec.Codec) {
 // MaxFollowing is the longest that a new binding waits for another to get a prefix of theirs. Its owner sees no progress meanwhile.
 const MaxFollowing = 15 * time.Second
 
-// SharedBytes is the memory of some positions of a shared prefix that its users need not have: their state, and
-// their outputs where copies have those.
+// SharedBytes is the part of a [Reservation] that a binding is spared by starting from a shared prefix of some positions.
 func SharedBytes(spec model.Spec, stage, positions int) int64 {
-	if CopiesLog(spec, stage) {
-		return int64(positions) * int64(spec.StateBytes+spec.OutBytes(stage))
-	}
-	return int64(positions) * int64(spec.StateBytes)
+	return int64(positions) * int64(spec.StateBytes+spec.OutBytes(stage))
 }
 
 // MaxHeirs is the most peers that are taken to share a lost holder's streams. Each would rebuild a shared prefix once.

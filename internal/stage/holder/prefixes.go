@@ -178,7 +178,7 @@ func (h *Holder) samplingOfPrefix(from *binding) model.Sampling {
 
 // isWorthSharing reports whether a prefix of a binding would save far more than the fields that its state needs.
 func (h *Holder) isWorthSharing(from *binding, length int) bool {
-	return 4*wire.FieldsBytes(h.samplingOfPrefix(from).Fields) <= h.sharedBytes(length-from.baseLength())
+	return 4*wire.FieldsBytes(h.samplingOfPrefix(from).Fields) <= h.prefixBytes(length-from.baseLength())
 }
 
 // addForks gives a job the prefixes that have been ordered. They take no time, so they need no scheduler.
@@ -222,7 +222,7 @@ func (h *Holder) finishFork(f *fork) {
 	p.makers, p.doubts = from.makers, from.doubts.Below(p.prompt)
 	p.inSums = from.inSums.prefix(p.prompt)
 	h.shareLog(p, from, p.prompt)
-	moved := h.sharedBytes(p.prompt - from.baseLength())
+	moved := h.prefixBytes(p.prompt - from.baseLength())
 	h.setClaim(p, p.prompt, moved)
 	h.setBase(p, from.base)
 	h.setBase(from, p)
@@ -260,9 +260,26 @@ func (h *Holder) shareLog(to, from *binding, length int) {
 	}
 }
 
-// sharedBytes is the memory of some positions that is kept once.
+// sharedBytes is as in package wire.
 func (h *Holder) sharedBytes(positions int) int64 {
 	return wire.SharedBytes(h.config.Spec, h.config.Stage, positions)
+}
+
+// prefixBytes is what a prefix keeps of those positions. It has outputs only where copies do.
+func (h *Holder) prefixBytes(positions int) int64 {
+	if h.copiesLog {
+		return h.sharedBytes(positions)
+	}
+	return int64(positions) * int64(h.config.Spec.StateBytes)
+}
+
+// sparedBytes is what a binding does not take of some positions: what it shares, and the part of its log that is gone.
+func (h *Holder) sparedBytes(b *binding, positions int) int64 {
+	gone := h.logStart(b)
+	if !h.copiesLog {
+		gone = max(gone, b.wanted)
+	}
+	return h.prefixBytes(min(b.shared(), positions)) + int64(min(gone, positions))*int64(h.outBytes)
 }
 
 // awaitsBase reports whether a binding's next import is the fork of its base.
@@ -341,7 +358,7 @@ func (h *Holder) standbyPrefixBytes() (bytes int64) {
 func (h *Holder) savedBytes() (bytes int64) {
 	for _, p := range h.prefixes.all {
 		if p.running > 0 {
-			bytes += int64(p.running-1) * p.claimed
+			bytes += int64(p.running-1) * h.sharedBytes(p.prompt-p.baseLength())
 		}
 	}
 	for _, b := range h.prefixes.followers {

@@ -20,6 +20,8 @@ type Prepared struct {
 	Sample *warmup.Sample // as in holder.Config
 	// Pace and Call are the times of its warm-up, or 0.
 	Pace, Call time.Duration
+	// ForkBlock is as in model.Forking, or 0.
+	ForkBlock int
 }
 
 // Order says which engine to load. WarmUp is as in baton.StageConfig.
@@ -64,7 +66,7 @@ func prepare(order Order, lost func(cause error)) (prepared Prepared, err error)
 	if err != nil {
 		return prepared, fmt.Errorf("load stage %d: %w", stage, err)
 	}
-	if spec.RealInputOnly {
+	if spec.RealInputOnly { // and no forks, since nothing could check them
 		return prepared, nil
 	}
 	if watched, ok := prepared.Engine.(model.Watched); ok {
@@ -84,7 +86,24 @@ func prepare(order Order, lost func(cause error)) (prepared Prepared, err error)
 			order.Logger.Warn("the engine fails on made-up input or does not repeat its answer, so it gets no work beside a peer that does")
 		}
 	}
-	return prepared, checkMoves(order, prepared)
+	if err := checkMoves(order, prepared); err != nil {
+		return prepared, err
+	}
+	prepared.ForkBlock, err = checkForks(order, prepared.Engine)
+	return prepared, err
+}
+
+// checkForks returns the engine's block. It refuses an engine whose forks would give wrong tokens, and lets one that
+// only fails in them serve without.
+func checkForks(order Order, engine model.Engine) (block int, err error) {
+	switch err := warmup.CheckForks(engine, order.Spec, order.Stage); {
+	case errors.Is(err, warmup.ErrForkDiffers) || errors.Is(err, model.ErrEngineLost):
+		return 0, fmt.Errorf("check stage %d: %w", order.Stage, err)
+	case err != nil:
+		order.Logger.Warn("the engine's forks could not be checked, so requests will share no memory", "error", err)
+		return 0, nil
+	}
+	return model.ForkBlockOf(engine, order.Spec), nil
 }
 
 // checkMoves refuses an engine whose standbys and cached prefixes would give wrong tokens. One that only fails

@@ -95,6 +95,7 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	s.device.forkBlock = oneOf(rand.New(rand.NewPCG(seed, 50)), 0, 1, 1)
 	if m.crowds {
 		s.device.forkBlock, s.keepTurns = 1, max(s.keepTurns, time.Second)
+		s.memory = min(3*s.memory, plenty) // it has three times the requests, which may all skip admission
 	}
 	s.notes = rand.New(rand.NewPCG(seed, 24)).IntN(3) == 0
 	if m.meddles && random.IntN(4) == 0 {
