@@ -110,8 +110,7 @@ func (h *Holder) bytesFor(positions int) int64 {
 
 // bytesOf is what a binding takes at a length, without what it shares, and the part of its log that is gone.
 func (h *Holder) bytesOf(b *binding, positions int) int64 {
-	spared := h.sharedBytes(min(b.shared(), positions)) + int64(min(h.logStart(b), positions))*int64(h.outBytes)
-	return h.bytesFor(positions) - spared + b.extraBytes + b.decodedBytes
+	return h.bytesFor(positions) - h.sparedBytes(b, positions) + b.extraBytes + b.decodedBytes
 }
 
 // takes reports whether there is room for a new binding.

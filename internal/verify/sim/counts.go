@@ -10,6 +10,7 @@ import (
 
 // counts are what the processes on hosts have done. Unlike the checker, they cost a big run little.
 type counts struct {
+	forks int // of states
 	work
 	frames, bytes int
 	messages      [256]int // by kind
@@ -18,7 +19,7 @@ type counts struct {
 }
 
 // work is in positions.
-type work struct{ redone, rebuilt, copied, reused int }
+type work struct{ computed, redone, rebuilt, copied, reused int }
 
 func (c *counts) message(bytes []byte) {
 	if len(bytes) == 0 {
@@ -37,6 +38,7 @@ func (c *counts) note(e *record.Event) {
 	switch e.Kind {
 	case record.Stepped:
 		key, end := e.Generation*model.MaxStages+uint64(e.Stage), e.From+e.Count
+		c.computed += e.Count
 		reach := c.stepped[key]
 		c.redone += max(min(reach, end)-e.From, 0)
 		c.stepped[key] = max(reach, end)

@@ -204,7 +204,7 @@ func (e *engine) Fork(source model.State, count int, sampling model.Sampling) (m
 		w.problem("%v forked %d positions of a state that has %d, or is closed or spoilt", e.process, count, len(from.words))
 		return nil, errInjected
 	}
-	w.reach(sharedPrefix)
+	w.counts.forks++
 	e.open++
 	e.job.states++
 	words := slices.Clone(from.words[:count])

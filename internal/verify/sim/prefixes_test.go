@@ -30,7 +30,7 @@ func TestCrowdsThatSharePrefixesKeepEveryPromise(t *testing.T) {
 		if !r.OK() {
 			t.Fatal(r.String())
 		}
-		if r.reached[sharedPrefix] {
+		if r.forks > 0 {
 			forked++
 		}
 	}
@@ -114,7 +114,7 @@ func TestKeysShareNoPrefix(t *testing.T) {
 	stranger.request.Client = "another key"
 	s.awaitTokens(stranger, 1)
 	claimed := s.at(first, 0).holder.ClaimedBytes() - before
-	s.expect(!s.reached[sharedPrefix] && stranger.reused == 0 && claimed > crowdPrefix*1024, "another key reused %d positions, and claimed %d bytes", stranger.reused, claimed)
+	s.expect(s.counts.forks == 0 && stranger.reused == 0 && claimed > crowdPrefix*1024, "another key reused %d positions, and claimed %d bytes", stranger.reused, claimed)
 	s.finishSmoothly()
 }
 

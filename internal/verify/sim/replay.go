@@ -13,6 +13,7 @@ import (
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/stage/holder"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/model"
 )
 
 const (
@@ -84,12 +85,16 @@ func (w *workload) setup(options replayOptions) setup {
 	if c.Machines != nil {
 		cores = c.Machines.Cores
 	}
+	var limits model.Limits
+	if c.CallCostMS > 0 && w.regroups { // as in a file, which the referee runs on the fake model
+		limits.Positions = 2048
+	}
 	return setup{
 		disks: true, keepTurns: 5 * time.Minute, cores: cores, lease: options.lease, regroups: w.regroups,
 		stages: c.Stages, window: holder.DefaultWindow / options.shrink, memory: int64(memory), permit: cmp.Or(options.permit, steer.DefaultPermit),
 		stepDelay: milliseconds(c.StepDelayMS), cost: times(positionCost(c.Work), 1/options.scale), costs: costs,
 		byteWeight: float64(options.shrink) / options.scale,
-		device:     device{callCost: milliseconds(c.CallCostMS), exportCost: milliseconds(c.ExportCostMS), overlaps: c.CallCostMS > 0, forkBlock: 1}, latency: 100 * time.Microsecond, vouches: true,
+		device:     device{callCost: milliseconds(c.CallCostMS), exportCost: milliseconds(c.ExportCostMS), overlaps: c.CallCostMS > 0, forkBlock: 1, limits: limits}, latency: 100 * time.Microsecond, vouches: true,
 		activationBytes: c.ActivationBytes / options.shrink, stateBytes: c.StateBytes / options.shrink, stateIgnoresSampling: true,
 		maxPositions: 128 << 10, maxGenerations: int(math.Ceil(20_000 * options.scale)), eventLimit: math.MaxInt, unchecked: !options.check,
 	}

@@ -54,6 +54,7 @@ type Result struct {
 	Events int
 
 	reached situations
+	forks   int
 }
 
 // OK reports whether all went well.
@@ -92,7 +93,6 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 		s.readTime = between(r, 20*time.Millisecond, time.Second)
 	}
 	s.device.overlaps = rand.New(rand.NewPCG(seed, 49)).IntN(3) == 0
-	s.device.forkBlock = oneOf(rand.New(rand.NewPCG(seed, 50)), 0, 1, 1)
 	if m.crowds {
 		s.device.forkBlock, s.keepTurns = 1, max(s.keepTurns, time.Second)
 		s.memory = min(3*s.memory, plenty) // it has three times the requests, which may all skip admission
@@ -139,7 +139,7 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 			w.problem("panic: %v\n%s", cause, debug.Stack())
 		}
 		result.Seed, result.Mode, result.Problems, result.Digest, result.Events = seed, m.name, w.problems, w.digest, w.events
-		result.reached = w.reached
+		result.reached, result.forks = w.reached, w.counts.forks
 	}()
 	w.warmUp()
 	if m.juries {

@@ -15,7 +15,6 @@ type situation uint8
 const (
 	storedPrefix situation = iota
 	runningPrefix
-	sharedPrefix
 	eviction
 	lostStore
 	preemption

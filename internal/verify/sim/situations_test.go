@@ -6,7 +6,6 @@ import (
 )
 
 var situationNames = [situationCount]string{
-	sharedPrefix:  "an engine forks a shared prefix",
 	runningPrefix: "a prompt reuses one that is still running",
 	storedPrefix:  "a turn reuses a stored prefix", eviction: "a turn is evicted", lostStore: "a store dies in mid-conversation",
 	preemption: "a generation is preempted", fullDisk: "a write finds the disk full", damagedRead: "a read is damaged", slowRead: "a read is slow",
