@@ -214,16 +214,14 @@ func (s *Sheet) Take(seed, digest uint64) (passed bool) {
 		if s.untried(page) {
 			s.own[seed] = 0
 		}
+		s.countKnown() // or an engine that keeps failing would be tried for ever, with no pause
 	case earlier != 0 && digest != earlier:
 		s.fail(seed, onTrial)
 	case onTrial.Seed == seed:
 		s.keep(onTrial.Result)
 	case earlier != 0, digest == page.Right(), page.Final():
-		if s.trial.known--; earlier == 0 {
+		if s.countKnown(); earlier == 0 {
 			s.keep(answer)
-		}
-		if s.trial.changed && s.trial.known <= 0 {
-			s.failed = s.trial.Seed
 		}
 		return !slices.ContainsFunc(s.book.Pages, s.refuted) && !s.dissents()
 	default:
@@ -233,6 +231,13 @@ func (s *Sheet) Take(seed, digest uint64) (passed bool) {
 		}
 	}
 	return false
+}
+
+// countKnown takes one page off those that the trial still needs.
+func (s *Sheet) countKnown() {
+	if s.trial.known--; s.trial.changed && s.trial.known <= 0 {
+		s.failed = s.trial.Seed
+	}
 }
 
 // fail first looks for an older page that shows the fault, if the book has no answer to this one. A restart is then held to that.
