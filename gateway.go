@@ -245,6 +245,8 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		return nil, err
 	}
 	p.Node.Do(func(clock.Time) { g.owner.OpenBooks() }) // it has the directory's now or, as a guest, only its folder's
+	g.learnSalt(g.otherGateways())
+	go g.keepSharingSalt()
 	go g.keepTradingClocks()
 	g.awaitStages(ctx)
 	g.started.Store(true)

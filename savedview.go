@@ -34,6 +34,7 @@ type savedView struct {
 	Controls control.Controls   `json:"controls,omitzero"` // only from releases that had no file for them
 	Vacated  []link.Peer        `json:"vacated"`
 	Deal     json.RawMessage    `json:"deal,omitempty"` // of cells
+	Salt     uint64             `json:"salt,omitempty"` // of tickets
 }
 
 // stages returns the last known holder of each stage's name.
@@ -71,7 +72,7 @@ func (g *Gateway) keepSavingView() {
 	var saved []byte
 	var failing bool
 	for ticks := time.Tick(saveEvery); path != ""; {
-		view := savedView{Location: g.process.Config.Directory.(directory.Clerk).Location(), Records: n.Listed()}
+		view := savedView{Location: g.process.Config.Directory.(directory.Clerk).Location(), Records: n.Listed(), Salt: g.cursors.Salt()}
 		var deal cells.Deal
 		n.Inspect(func(clock.Time) { view.Vacated, deal = g.owner.Vacated(), g.owner.Dealt() })
 		view.Deal = deal.Encode()
@@ -101,6 +102,7 @@ func (g *Gateway) hostGuests(starting context.Context) {
 		return
 	}
 	if view, err := g.readView(); err == nil {
+		g.cursors.OfferSalt(view.Salt)
 		n.Do(func(clock.Time) { g.owner.RecallVacated(view.stages()) }) // they may lack the directory, even if this gateway has it
 		go g.startAsGuest(starting, view, clerk.LeaseLength())
 	} else if !errors.Is(err, fs.ErrNotExist) {

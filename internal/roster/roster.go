@@ -53,6 +53,8 @@ type Info struct {
 	Stages int `json:"stages,omitempty"`
 	// Series is what the ids of a gateway's generations begin with, so that a cursor shows whose it is.
 	Series uint32 `json:"series,omitempty"`
+	// Salt is that of a gateway's tickets, if it is from an earlier incarnation of the directory.
+	Salt uint64 `json:"salt,omitempty"`
 	// Cell is the one whose stages a gateway uses, counting from 1. It is 0 in a fleet that is not divided.
 	Cell int `json:"cell,omitempty"`
 	// Deal is the same at two gateways that have divided the fleet alike.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton/internal/roster"
@@ -35,6 +36,8 @@ type Issuer struct {
 	Cluster func() uint64
 	// Clocks are the other gateways' wall clocks. It may be nil.
 	Clocks *wallclocks.Set
+
+	salt atomic.Uint64
 }
 
 // isRecent reports whether a date is within a span of the present, by this gateway's wall clock or another's.

@@ -19,11 +19,25 @@ func (is *Issuer) idFor(r *Request, c *Place) (id ID, ok bool) {
 	if !ok || !is.isRecent(date, ticket.Lifetime) {
 		return id, false
 	}
-	// A client that could compute ids could search for two requests with one bill. The incarnation is
-	// random, and unlike the secret it is the same at all gateways while the cluster's key changes.
-	signer := hmac.New(sha256.New, binary.BigEndian.AppendUint64(nil, is.Cluster()))
+	signer := hmac.New(sha256.New, binary.BigEndian.AppendUint64(nil, is.Salt()))
 	_, _ = fmt.Fprintf(signer, "ticket %q %x %d", r.Ticket, c.digest, r.MaxTokens) // a hash cannot fail
 	return ID(signer.Sum(binary.BigEndian.AppendUint32(nil, uint32(date.Unix())))), true
+}
+
+// Salt keeps clients from computing ids, and so from searching for two requests with one bill. All gateways must
+// have the same, also while the cluster's key changes. So it is the directory's first incarnation, which is random.
+func (is *Issuer) Salt() uint64 {
+	is.salt.CompareAndSwap(0, is.Cluster())
+	return is.salt.Load()
+}
+
+// OfferSalt takes another gateway's, or 0. One from before a wipe wins, and of two such the lower.
+func (is *Issuer) OfferSalt(other uint64) {
+	for present := is.Cluster(); other != 0 && other != present; {
+		if own := is.Salt(); own != present && own <= other || is.salt.CompareAndSwap(own, other) {
+			return
+		}
+	}
 }
 
 // Ticketed reports whether the id is that of a ticket.

@@ -52,3 +52,23 @@ func TestATicketsIDOutlivesAChangeOfTheSecret(t *testing.T) {
 		t.Errorf("got %v, then %v, and %v at another cluster", idAt(before), idAt(after), idAt(foreign))
 	}
 }
+
+func TestATicketsIDOutlivesAWipe(t *testing.T) {
+	request := Request{Prompt: []model.Token{1}, MaxTokens: 9, Resumable: true, Ticket: fmt.Sprint(time.Now().Unix(), "-a")}
+	idAt := func(g *gateway) ID {
+		place, _, _ := g.Start(&request)
+		return place.ID
+	}
+	old, later := gatewayWithSecret("ours"), gatewayWithSecret("ours")
+	old.Cluster = func() uint64 { return 5 }
+	first := idAt(old)
+	old.Cluster = later.Cluster
+	if idAt(later) == first {
+		t.Fatal("a gateway that has not heard of the old directory knows its ids")
+	}
+	old.OfferSalt(later.Salt())
+	later.OfferSalt(old.Salt())
+	if idAt(old) != first || idAt(later) != first {
+		t.Errorf("the id was %v, and is now %v and %v", first, idAt(old), idAt(later))
+	}
+}
