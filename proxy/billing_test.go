@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 func TestARequestWhoseAcceptanceIsLostIsBilledOnce(t *testing.T) {
@@ -78,8 +76,8 @@ func TestARetryAfterALostReplyAndARefusalIsBilledOnce(t *testing.T) {
 	must(t, billsAfterRefusal(t, false))
 }
 
-func TestKnownARetryAtAnotherProxyIsBilledAgain(t *testing.T) {
-	known.Fails(t, "refusal-after-lost-reply-is-billed", billsAfterRefusal(t, true))
+func TestALostReplyAndARefusalCauseNoSecondBillAtAnotherProxy(t *testing.T) {
+	must(t, billsAfterRefusal(t, true))
 }
 
 func TestARetryWithItsTicketAfterARefusalIsBilledOnce(t *testing.T) {
@@ -116,4 +114,33 @@ func TestARetryEndsTheTryThatItsClientLeftOpen(t *testing.T) {
 	left = begin(t, http.MethodPost, one+completionsPath, resumable)
 	defer left.Body.Close()
 	check(post(t, one, resumable, "Last-Event-ID", left.Header.Get("Baton-Cursor")), read(left))
+}
+
+func TestARequestThatMayBeBilledIsNotRefusedHoweverLongGatewaysAreFull(t *testing.T) {
+	const body = `{"model":"fake","prompt":"Hi","max_tokens":5}`
+	d := newDirect(t, 0)
+	wire := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.Addr().String()})
+	var full, lost atomic.Bool
+	losesThenFills := func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method == http.MethodPost && !lost.Swap(true):
+			wire.ServeHTTP(httptest.NewRecorder(), r)
+			full.Store(true)
+			panic(http.ErrAbortHandler)
+		case r.Method == http.MethodPost && full.Load():
+			writeReply(w, newError(http.StatusTooManyRequests, "overloaded", "no room"))
+		default:
+			wire.ServeHTTP(w, r)
+		}
+	}
+	server, proxy := startWith(t, Config{URLs: []string{serve(t, losesThenFills), serve(t, losesThenFills)}, Patience: time.Second})
+	await(t, "the pulse", server.gateways.Ready)
+	wantError(t, post(t, proxy, body), http.StatusBadGateway, "gateway_lost")
+	full.Store(false)
+	got := post(t, proxy, body)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if got.status != http.StatusOK || len(d.billed) != 1 {
+		t.Errorf("its retry gets %d, and it is billed under %d ids", got.status, len(d.billed))
+	}
 }

@@ -83,6 +83,7 @@ type Stream struct {
 	strays  int // earlier tries of its own, each of which could still take its place once
 	// mayBeBilled means that one of them may have reached a gateway.
 	mayBeBilled bool
+	inDoubt     bool // see begin
 	// started means that it has no stray, and has had a token from its present gateway. A retry reads it.
 	started atomic.Bool
 	// Since the last token:
@@ -93,7 +94,7 @@ type Stream struct {
 	connectedAt time.Duration // by the watch's clock
 }
 
-// Open returns once a gateway has accepted. The error is a [*Reply], [ErrUnreachable] or that of
+// Open returns once a gateway has accepted. The error is a [*Reply], [ErrUnreachable], a [*LostError] or that of
 // ctx. Ending ctx cancels the generation.
 func (p *Pool) Open(ctx context.Context, generation Generation) (*Stream, error) {
 	s := &Stream{pool: p, watch: p.acquire(), ctx: ctx, generation: generation}
@@ -103,7 +104,7 @@ func (p *Pool) Open(ctx context.Context, generation Generation) (*Stream, error)
 	if !s.ownTicket {
 		s.endEarlierTry()
 	}
-	if err := s.connect(nil); err != nil {
+	if err := s.begin(); err != nil {
 		err = s.orSuperseded(err)
 		s.keepTicket()
 		s.release()
@@ -284,7 +285,7 @@ func (s *Stream) connect(lost *connection) error {
 	if len(s.cursor) > 0 {
 		request.Header.Set(CursorHeader, string(s.cursor))
 	}
-	isNew := lost == nil && len(s.cursor) == 0
+	isNew := lost == nil && len(s.cursor) == 0 && !s.inDoubt
 	if isNew {
 		if err := s.watch.refuseHere(&request); err != nil {
 			return err
@@ -300,6 +301,7 @@ func (s *Stream) connect(lost *connection) error {
 	}
 	s.strays += pass.strays
 	s.mayBeBilled = s.mayBeBilled || pass.sent
+	s.inDoubt = s.inDoubt || err != nil && pass.leavesDoubt(err)
 	if err != nil {
 		// A gateway of an earlier release may take the text.
 		s.prompt.whole = s.prompt.whole && !pass.rejected

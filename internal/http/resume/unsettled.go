@@ -3,14 +3,39 @@ package resume
 import (
 	"errors"
 	"net"
+	"slices"
 	"sync"
+	"syscall"
 
 	"fernhollow.example/baton/internal/base/ticket"
 )
 
-// This file keeps a caller's own retry from being billed a second time. If a try reached a gateway and got no answer, it
-// may be on the bill, though the caller is then refused. The caller sends the same request again, and it gets that try's ticket.
-// Holding the first request until some gateway has room would do too, but a refusal must come at once.
+// This file keeps a request from being billed twice. A try that reached a gateway and got no answer may be running,
+// and on the bill. So the request counts as accepted. If it fails even so, the caller's retry gets its ticket.
+
+// begin finds a stream's first gateway. After such a try it waits for one, as a resume does. A refusal would have
+// the caller send the request anew, perhaps to another proxy. A caller that has a ticket of its own can do that safely.
+func (s *Stream) begin() error {
+	err := s.connect(nil)
+	if !s.inDoubt || !s.ownTicket {
+		return err
+	}
+	switch err = s.findGateway(nil, err); {
+	case err == nil || isFinal(err):
+		return err
+	case s.ctx.Err() != nil:
+		return s.ctx.Err()
+	}
+	return &LostError{err}
+}
+
+// leavesDoubt reports whether a search that has failed may have left a try running. Gateways that are all down run none.
+func (s *search) leavesDoubt(answer error) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	beats := func(g *gateway) bool { return g.state == beating }
+	return s.sent && classify(answer) != rejected && slices.ContainsFunc(s.tried, beats)
+}
 
 // maxUnsettled bounds the tickets that are kept. Past it, half of them are forgotten.
 const maxUnsettled = 1 << 14
@@ -84,5 +109,5 @@ func (s *Stream) keepTicket() {
 // wasSent reports whether a try that got no answer may have reached its gateway.
 func wasSent(err error) bool {
 	failure, ok := errors.AsType[*net.OpError](err)
-	return !ok || failure.Op != "dial"
+	return (!ok || failure.Op != "dial") && !errors.Is(err, syscall.ECONNREFUSED)
 }
