@@ -12,6 +12,7 @@ from transformers import AutoModelForCausalLM, PreTrainedModel
 
 from baton_engine import Sampling, Step
 from baton_llama.model import Llama, Options
+from baton_llama.rounding import pin_cpu
 from baton_llama.stage import Stage
 
 SHAPES = [(1, 40), (16, 40), (1, 2000), (4, 500)]  # streams, and the tokens of each prompt
@@ -84,7 +85,10 @@ if __name__ == "__main__":
     parser.add_argument("model", help="a name on the Hugging Face Hub, or a folder")
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--ways", nargs="+", choices=ways, default=ways)
+    parser.add_argument("--cpu", help="as for the engine, but for all ways; the machine's own unless given")
     flags = parser.parse_args()
+    if flags.cpu:
+        pin_cpu(flags.cpu)
     torch.set_num_threads(flags.threads)
     for each in flags.ways:
         report(each, load(flags.model, each))

@@ -9,6 +9,8 @@ from functools import cache
 import torch
 from torch import Tensor, nn
 
+from .rounding import give_up_threads, on_one_thread
+
 HEIGHTS = (1, 2, 4, 8, 16, 32, 48, 64, 128)
 STANDARD_HEIGHT = 8  # the others must match it; alone, it serves both one stream and a prompt fairly well
 
@@ -37,13 +39,31 @@ def can_pack(dtype: torch.dtype) -> bool:
 
 
 @cache
-def like_heights(shape: torch.Size, dtype: torch.dtype, _threads: int) -> tuple[int, ...]:
-    """Return the heights of tile in which every row is rounded in one and the same way."""
+def like_heights(shape: torch.Size, dtype: torch.dtype, threads: int) -> tuple[int, ...]:
+    """Return the heights of tile in which every row is rounded in the same way, on one thread or more.
+
+    There are none if the threads round even the standard tile differently.
+    """
     row, weight = cancelling(shape, dtype)
-    product = Product(weight)
-    results = {height: product(row.repeat(height, 1)) for height in HEIGHTS}
+    product = on_one_thread(lambda: Product(weight))
+
+    def multiply(height: int, by: Product = product) -> Tensor:
+        return by(row.repeat(height, 1))
+
+    results = on_one_thread(lambda: {height: multiply(height) for height in HEIGHTS})
     alike = tuple(height for height in HEIGHTS if (results[height] == results[STANDARD_HEIGHT][0]).all())
-    return alike if STANDARD_HEIGHT in alike else (1,)
+    alike = alike if STANDARD_HEIGHT in alike else (1,)
+    if threads == 1:
+        return alike
+    threaded = Product(weight)  # its layout may depend on them
+    alike = tuple(height for height in alike if torch.equal(multiply(height, threaded), results[height]))
+    return alike if STANDARD_HEIGHT in alike or alike == (1,) else ()
+
+
+def usable_heights(weight: Tensor) -> tuple[int, ...]:
+    if not like_heights(weight.shape, weight.dtype, torch.get_num_threads()):
+        give_up_threads()
+    return like_heights(weight.shape, weight.dtype, torch.get_num_threads())
 
 
 def cancelling(shape: torch.Size, dtype: torch.dtype) -> tuple[Tensor, Tensor]:
@@ -66,7 +86,7 @@ class Linear(nn.Module):
     def __init__(self, original: nn.Linear, exact: bool) -> None:
         super().__init__()
         weight = original.weight.detach()
-        self.heights = like_heights(weight.shape, weight.dtype, torch.get_num_threads()) if exact else ()
+        self.heights = usable_heights(weight) if exact else ()
         self.product = Product(weight)
         self.bias = original.bias
 

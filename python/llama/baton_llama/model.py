@@ -17,6 +17,7 @@ from .cache import Layout
 from .chat import Chat
 from .hub import open_model
 from .reply import ReplyParser
+from .rounding import own_cpu
 from .stage import Stage
 from .vocabulary import check_spelling, load_tokenizer, token_texts
 
@@ -32,6 +33,8 @@ class Options:
     device: str = "cpu"
     dtype: str = "float32"
     exact: bool = True
+    cpu: str | None = None
+    """The instruction set of an exact model's stages, if it may not be this process's."""
     revision: str | None = None
 
 
@@ -87,11 +90,12 @@ class Llama(Model):
             return settings
         return (
             f"{settings} torch={torch.__version__} transformers={transformers.__version__}"
-            f" numpy={np.__version__} cpu={torch.backends.cpu.get_cpu_capability()}"
-            f" threads={torch.get_num_threads()}"
+            f" numpy={np.__version__} cpu={self.options.cpu or own_cpu()}"
         )
 
     def load(self, stage: int) -> Stage:
+        if self.options.exact and self.options.cpu not in (None, own_cpu()):
+            raise ValueError(f"this processor lacks {self.options.cpu}; give every process --cpu {own_cpu()}")
         return Stage(self, stage)
 
     def token_bytes(self, token: int) -> bytes:

@@ -11,12 +11,16 @@ from transformers import AutoModelForCausalLM
 from baton_engine import Engine, Limits, Sampling, Step, StepError
 
 from .attention import Rotations, Window
-from .cache import Cache
+from .cache import Cache, Layout
 from .linear import for_cpu
+from .rounding import give_up_threads, on_one_thread
 from .sampling import logprobs, sample
 
 if TYPE_CHECKING:
     from .model import Llama
+
+PROBED_POSITIONS = ((0, 64), (300, 8), (1100, 8))
+"""Where each part of a probe starts, and its length. Attention takes keys 512 at a time."""
 
 
 def places_of(steps: Sequence[Step[Cache]]) -> list[tuple[Step[Cache], int]]:
@@ -51,6 +55,26 @@ class Stage(Engine[Cache]):
             self.norm = self.load("model.norm")
             self.head = self.load("lm_head")
         model.folder.weights.check_unchanged()
+        threads_matter = model.options.exact and torch.get_num_threads() > 1
+        if threads_matter and not torch.equal(self.probe(), on_one_thread(self.probe)):
+            give_up_threads()
+
+    @torch.inference_mode()
+    def probe(self) -> Tensor:
+        """Return a layer's outputs for made-up positions, which follow short and long contexts."""
+        random = torch.Generator().manual_seed(0)
+        config = self.model.folder.config
+        rotations = Rotations(self.rotations.rotary, self.model.dtype, self.device)
+        cache = Cache(Sampling(), Layout((1, *self.model.state.shape[1:]), self.model.dtype), self.device)
+        outputs = []
+        for start, count in PROBED_POSITIONS:
+            cache.append(torch.zeros(start + count - cache.length, dtype=torch.int32))
+            cache.entries.copy_(torch.randn(cache.entries.shape, generator=random))
+            x = torch.randn(1, count, config.hidden_size, generator=random).to(self.model.dtype)
+            windows = [Window(cache, count, self.group, exact=True)]
+            rotation = rotations.at(range(start, start + count))
+            outputs.append(self.layers[0](x, position_embeddings=rotation, windows=windows, slot=0))
+        return torch.cat(outputs, 1)
 
     def load(self, name: str) -> nn.Module:
         module: nn.Module = self.skeleton.get_submodule(name)

@@ -1,8 +1,12 @@
 """A position's bits depend neither on its batch nor on how its prompt was cut."""
 
 import json
+import os
 import random
-from collections.abc import Iterator, Sequence
+import subprocess
+import sys
+from collections.abc import Callable, Iterator, Sequence
+from functools import cache
 from pathlib import Path
 
 import numpy as np
@@ -14,6 +18,7 @@ from torch.nn.modules.module import register_module_parameter_registration_hook
 
 from baton_engine import Sampling, Step
 from baton_llama import linear
+from baton_llama.attention import Window
 from baton_llama.model import Llama, Options
 from baton_llama.sampling import penalized
 
@@ -24,9 +29,8 @@ SHAPES = {
 }
 
 
-@pytest.fixture(params=[1, 3])
-def threads(request: pytest.FixtureRequest) -> Iterator[None]:
-    torch.set_num_threads(request.param)
+@pytest.fixture(autouse=True)
+def _back_to_one_thread() -> Iterator[None]:
     yield
     torch.set_num_threads(1)
 
@@ -50,7 +54,6 @@ def bits(model: Llama, counts: Sequence[int], together: int) -> object:
     return [(state.export(0, state.length), notes[state]) for state in tokens]
 
 
-@pytest.mark.usefixtures("threads")
 @pytest.mark.parametrize(
     ("family", "shape", "dtype"),
     [
@@ -62,13 +65,51 @@ def bits(model: Llama, counts: Sequence[int], together: int) -> object:
         ("llama", "uneven", "float16"),
     ],
 )
-def test_batches_change_no_bit(tmp_path: Path, family: str, shape: str, dtype: str) -> None:
+def test_batches_and_threads_change_no_bit(tmp_path: Path, family: str, shape: str, dtype: str) -> None:
     model = Llama(
         make_folder(tmp_path, family, num_hidden_layers=2, **SHAPES[shape]), 1, Options(dtype=dtype)
     )
-    singly = bits(model, [1], 1)
-    alike = [bits(model, counts, 3) == singly for counts in ([512], [1, 2, 3, 5, 13, 37, 131])]
-    assert alike == [True, True]
+    singly, settings = bits(model, [1], 1), model.settings()
+    for threads in (1, 3):
+        torch.set_num_threads(threads)
+        assert model.settings() == settings
+        alike = [bits(model, counts, 3) == singly for counts in ([512], [1, 2, 3, 5, 13, 37, 131])]
+        assert alike == [True, True]
+    assert bits(model, [1], 1) == singly
+
+
+@pytest.mark.parametrize("part", ["products", "attention"])
+def test_threads_that_round_differently_are_given_up(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, part: str
+) -> None:
+    def by_threads(function: Callable[..., Tensor]) -> Callable[..., Tensor]:
+        return lambda *args, **more: function(*args, **more) * (1 + 1e-6 * (torch.get_num_threads() - 1))
+
+    if part == "products":
+        monkeypatch.setattr(linear.Product, "__call__", by_threads(linear.Product.__call__))
+    else:
+        monkeypatch.setattr(Window, "attend", by_threads(Window.attend))
+    monkeypatch.setattr(linear, "like_heights", cache(linear.like_heights.__wrapped__))
+    model = Llama(make_folder(tmp_path, num_hidden_layers=1), 1, Options())
+    want = bits(model, [512], 3)
+    torch.set_num_threads(2)
+    assert bits(model, [512], 3) == want
+    assert torch.get_num_threads() == 1
+
+
+def test_only_a_stage_needs_the_processor_that_the_version_names(tmp_path: Path) -> None:
+    model = Llama(make_folder(tmp_path), 1, Options(cpu="other"))
+    assert model.settings().endswith(" cpu=other")
+    with pytest.raises(ValueError, match="lacks other"):
+        model.load(0)
+
+
+@pytest.mark.skipif(not torch.cpu._is_avx2_supported(), reason="it needs an x86 processor")
+def test_every_x86_processor_computes_with_avx2() -> None:
+    script = "import baton_llama.model, baton_llama.rounding as r; print(r.pin_cpu(None), r.own_cpu())"
+    paths = {"PYTHONPATH": os.pathsep.join(sys.path)}
+    printed = subprocess.check_output([sys.executable, "-c", script], env=os.environ | paths, text=True)
+    assert printed.split() == ["avx2", "avx2"]
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.float16])
