@@ -160,7 +160,24 @@ func TestAMachineThatHasRecoveredGetsBackIn(t *testing.T) {
 	}
 }
 
-// Nothing tells it from the wrong restart of TestAStagesOnlyMachineIsComparedWithItsEarlierAnswers.
+// The only signer gives one answer and then another, and a process that comes later gives the second.
+func TestAProcessThatSharesTheOnlySignersNewFaultStaysOut(t *testing.T) {
+	for _, replica := range []int{0, 1} {
+		d := &dispute{script: newChecked(t, 0, oneCheckedStage)}
+		first := d.joinChecked(0, false)
+		d.runFor(30 * time.Second)
+		d.spoilSteadily()
+		d.flaws = append(d.flaws, flaw{replica: 1, share: 1, spares: sparesFirstInput})
+		d.awaitConviction(first)
+		d.drain(first)
+		d.runFor(10 * time.Second)
+		d.wrong = []*process{d.joinChecked(replica, false)}
+		d.expectNoWrongAnswers()
+		d.expect(len(d.out()) == 1, "the wrong process is not shut out")
+	}
+}
+
+// This is the test above with right and wrong exchanged, which no process can see.
 func TestKnownAMachineThatWasWrongAloneFromItsStartKeepsASoundOneOut(t *testing.T) {
 	for _, remedy := range []func(*dispute){func(d *dispute) { d.clearBook() }, func(d *dispute) { d.joinChecked(2, false) }} {
 		for _, replica := range []int{0, 1} {
