@@ -1,32 +1,29 @@
 package baton_test
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton"
-	"fernhollow.example/baton/directory/memory"
+	"fernhollow.example/baton/internal/base/ticket"
 )
 
-// A bill has one line for each id.
-func TestATicketKeepsItsIDAtAGatewayThatStartsAfterAWipe(t *testing.T) {
+func TestARetryWithATicketTakesTheFirstTrysResults(t *testing.T) {
 	t.Parallel()
-	before, after, client := newCluster(t, 1), newCluster(t, 1), &wipeable{}
-	client.present.Store(before.node.Directory.(*memory.Directory))
-	client.Directory, before.node.Directory = presentDirectory{before.node.Directory, client}, client
-	old := before.startGateway(baton.GatewayConfig{})
-	request := baton.Request{Prompt: prompt(1, 10), MaxTokens: 2, Resumable: true, Ticket: fmt.Sprint(time.Now().Unix(), "-a")}
-	idAt := func(gateway *baton.Gateway) string {
+	c := newCluster(t, 2)
+	request := baton.Request{Prompt: prompt(1, 20), MaxTokens: 10, Resumable: true, Ticket: ticket.New(), FirstTry: true}
+	var steps []uint64
+	for range 2 {
+		gateway := c.startGateway(baton.GatewayConfig{Permit: 2 * time.Second})
 		stream, err := gateway.Generate(t.Context(), request)
-		if err != nil {
-			return err.Error()
+		must(t, err)
+		if got, err := readToEnd(stream); err != nil || len(got) != request.MaxTokens {
+			t.Fatalf("it ended with %v after %d tokens", err, len(got))
 		}
-		stream.Close()
-		return stream.ID()
+		steps, request.FirstTry = append(steps, c.total(func(s baton.StageStats) uint64 { return s.Steps })), false
 	}
-	first := idAt(old)
-	client.pause(func() { client.present.Store(after.node.Directory.(*memory.Directory)) })
-	later := after.startGateway(baton.GatewayConfig{})
-	eventually(t, 30*time.Second, "the later gateway gives the first id", func() bool { return idAt(later) == first })
+	if slices.Min(steps) != slices.Max(steps) {
+		t.Errorf("after each try, %v steps had run", steps)
+	}
 }
