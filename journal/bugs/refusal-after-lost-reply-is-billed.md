@@ -1,4 +1,4 @@
-# The proxy can refuse a request that is billed (open)
+# The proxy could refuse a request that was billed
 
 **Found by** a model tester, about a dozen times while a fuzzer cut many connections.
 
@@ -6,6 +6,14 @@
 
 **Cause.** Until a gateway's 200 arrives, the proxy treats the request as new: one pass over the gateways, with no `--patience`. The ticket that would join the bills is the proxy's own, and ends with the refusal.
 
-**Test.** `TestKnownARefusalAfterALostReplyIsBilled`. `TestARetryWithItsTicketAfterARefusalIsBilledOnce` shows that a client's own ticket avoids it.
+**First fix.** The proxy [kept the ticket](faults-of-ea9b975e.md) for the caller's retry. A retry at another proxy still paid again.
 
-**Not tried.** The proxy could go on for `--patience` after a try that got no answer. It must first tell such a try from one that never left, or a dead gateway would make every refusal wait 30 s. An overload that lasts would still leave a bill with no answer.
+**Fix.** A request with such a try counts as accepted. It waits for `--patience` as a resume does, and then ends as `gateway_lost`, like any accepted request that
+no gateway takes on. So a 429 or a gateway's 503 now means that nothing ran. The Go client does the same. A caller that brought its own ticket is still refused at once.
+
+**Wrong guess.** The first version waited after any try that had been sent. With no gateway at all, a 503 then took 30 s, as it would behind a balancer that answers 502.
+It now waits only if one of the gateways that it tried has a pulse.
+
+**Cost.** In an overload, a request whose gateway is lost before it answers waits for room, where it was refused.
+
+**Tests.** `TestALostReplyAndARefusalCauseNoSecondBillAtAnotherProxy` was the known issue's. `TestARequestThatMayBeBilledIsNotRefusedHoweverLongGatewaysAreFull` has an overload that lasts.

@@ -1,0 +1,25 @@
+# A machine that was wrong alone keeps a sound one out (open)
+
+**How it shows.** A stage's only machine writes the book while it is wrong. A sound process that comes later contradicts the book, and is shut out.
+
+**Why there is no fix.** All that a fleet can see is which machine gave which digest, and when. Each history of this bug has a twin with right and wrong exchanged:
+
+| What is seen | The bug | Its twin |
+| --- | --- | --- |
+| A machine gives A, and leaves. Another gives B | A was wrong | B is wrong: `TestAWrongProcessDoesNotSucceedAStageThatWasDrained` |
+| A machine gives A and then B. Its restart gives B | It has recovered | It has gone wrong: `TestAProcessThatSharesTheOnlySignersNewFaultStaysOut` |
+| A machine gives A and then B. Another gives B | The first has recovered | Both share a new fault, as from a damaged file of weights: the same test |
+
+A rule that admits B in the bug admits it in the twin. Refused requests rank below wrong answers, so B stays out until two machines give it at once, or an operator clears the book.
+
+**What was tried.** When a machine gives two answers, every page that rests on it alone was erased, and not only the later ones. In the twin, its wrong restart
+then gave 20 wrong answers of 20, and the sound machine that came next was shut out (`TestAStagesOnlyMachineIsComparedWithItsEarlierAnswers`). That change is the removal of
+`p.Seed > seed` in `eraseAfter`. Counting the first machine's second answer beside another machine's was argued only. It ends the third row, and opens its twin.
+
+**What would end it** is a witness that is no machine of the stage: a book that ships with the weights, or another stage's machine that loads this slice once.
+
+## Checks that never paused
+
+A process that disputes a page first computes eight known ones, with no pause. An error did not count as one of the eight, so an engine that began to fail was checked for ever,
+and its dispute was never told. An error now counts. Dropping the dispute instead would let a wrong engine serve on for as long as it also fails now and then.
+`TestErrorsDoNotKeepADisputeOpen` and `TestErrorsDoNotSaveAnEngineThatHasGivenTwoAnswers` failed before.
