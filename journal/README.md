@@ -119,6 +119,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [A trained model, by its name](a-trained-model.md)
 - [Exact batches in the Llama engine](exact-batches.md)
 - [Shared memory for engines in other processes](shared-memory.md)
+- [Threads and processors in the Llama engine's version](threads-and-processors.md)
 - [A book of answers in place of votes](book-of-answers.md)
 - [Refusing an engine whose state cannot be moved](engines-that-break-the-contract.md)
 - [An engine on llama.cpp](llama-cpp-engine.md)
