@@ -75,7 +75,9 @@ type Request struct {
 }
 
 // Saved is the most positions that some holders would not have to compute.
-func (r *Request) Saved() int { return max(r.Known-r.LeftIfWarm(), r.Common.Positions) }
+func (r *Request) Saved() int {
+	return max(r.Known-r.LeftIfWarm(), r.Common.Positions, r.Prompt.found)
+}
 
 // LeftIfWarm is the positions that a warm holder would compute.
 func (r *Request) LeftIfWarm() int {

@@ -14,6 +14,8 @@ type Prompt struct {
 	ChunkPositions int
 	// Repeated is how many of the chunks a running generation of this gateway has too.
 	Repeated int
+	// found is the most positions that a holder which has been charged for it shares.
+	found int
 }
 
 // SharedAt is the positions that would take neither memory nor time at a holder.
@@ -41,6 +43,7 @@ func (f *Fleet) expectShared(h *Holder, p *Prompt) {
 	if s.Unit == 0 {
 		return
 	}
+	p.found = max(p.found, p.SharedAt(h))
 	positions := p.Repeated * p.ChunkPositions / s.Unit * s.Unit
 	if positions > p.SharedAt(h) && len(s.Prefixes) < 2*wire.MaxSharedPrefixes && timeFor(h, positions) < wire.MaxFollowing/2 {
 		s.Prefixes = append(slices.Clip(s.Prefixes), wire.PrefixOf(p.Keys[:positions/p.ChunkPositions]))

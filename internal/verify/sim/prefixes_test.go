@@ -81,7 +81,10 @@ func TestACrowdHoldsItsPrefixOnceAndFailsOverWithIt(t *testing.T) {
 		{placement.Never, 0, 1500 * time.Millisecond},
 	} {
 		t.Run(fmt.Sprint(c.standby, c.activation), func(t *testing.T) {
-			s := newScript(t, forking, func(s *setup) { s.standby, s.activationBytes = c.standby, c.activation })
+			s := newScript(t, forking, func(s *setup) {
+				s.standby, s.activationBytes = c.standby, c.activation
+				s.memory += 6 * crowdPrefix * int64(c.activation)
+			})
 			first := s.request(crowdPrefix+10, 400)
 			s.runFor(10 * time.Millisecond) // it has hardly begun
 			all := s.askAllAbout(first)
