@@ -17,12 +17,13 @@ const (
 	publishTimeout  = 2 * time.Second
 )
 
-// publishOpinions keeps the stages that the gateway cannot use in its note in the directory, and its cell in its
-// record, until it stops. `baton status` reads them there, so it needs to reach no node.
+// publishOpinions keeps the stages that the gateway cannot use, and its needs, in its note in the directory, and its cell
+// in its record, until it stops. `baton status` reads them there, so it needs to reach no node.
 func (g *Gateway) publishOpinions() {
 	n := g.process.Node
 	var settler opinion.Settler
 	var noted note
+	var needs []roster.Need
 	var own, published roster.Info
 	for ticks := time.Tick(opinionInterval); ; {
 		select {
@@ -41,12 +42,22 @@ func (g *Gateway) publishOpinions() {
 		if g.verdicts.Store(settler.Verdicts(views)); !settled {
 			continue
 		}
-		if present := (note{n.Epoch(), string(roster.PackOpinions(opinions, g.spec.Stages).Encode())}); present != noted {
+		if present := g.notedNeeds(); !roster.AboutEqual(present, needs) {
+			needs = present
+		}
+		if present := (note{n.Epoch(), string(roster.EncodeNote(roster.PackOpinions(opinions, g.spec.Stages), needs))}); present != noted {
 			if noted = present; g.publishNote(present.text) != nil {
 				noted = note{}
 			}
 		}
 	}
+}
+
+func (g *Gateway) notedNeeds() (needs []roster.Need) {
+	for _, need := range g.Needs() {
+		needs = append(needs, roster.Need{Needed: float32(need.Needed), Load: float32(need.Load)})
+	}
+	return needs
 }
 
 // note is what the gateway has stored under one epoch.

@@ -136,18 +136,17 @@ groups:
             Tokens stay right. Look for a machine that swaps or pauses, or a link with long delays.
 
       - alert: BatonTooFewReplicas
-        # Each version of a model is judged by itself. Gateways of an older release name none, and count as one more.
-        # A gateway counts only the stages of its cell.
+        # Each version of a model is judged by itself. A gateway counts only the stages of its cell.
         expr: |
-          sum by (model, model_version) (baton_gateway_replicas_needed
-            * on (instance) group_left (model, model_version) (baton_model_info or on (instance) group by (instance) (baton_gateway_holders)))
-          > 0.9 * min by (model, model_version) (sum without (cell) (max by (model, model_version, stage, cell) (baton_gateway_holders{state="serving"}
-            * on (instance) group_left (model, model_version) (baton_model_info or on (instance) group by (instance) (baton_gateway_holders)))))
+          sum by (model, model_version, stage) (baton_gateway_holders_needed
+            * on (instance) group_left (model, model_version) baton_model_info)
+          > 0.9 * sum without (cell) (max by (model, model_version, stage, cell) (baton_gateway_holders{state="serving"}
+            * on (instance) group_left (model, model_version) baton_model_info))
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: 'Demand needs {{ $value | printf "%.1f" }} replicas, which is about all that there are. {{ $labels.model }}'
-          action: Add replicas.
+          summary: 'Demand needs {{ $value | printf "%.1f" }} processes for stage {{ $labels.stage }}, which is about all that there are. {{ $labels.model }}'
+          action: Add processes for that stage.
 
       - alert: BatonStageUnusable
         expr: sum by (stage, state) (baton_gateway_holders{state=~"unreachable|broken"}) > 0

@@ -18,7 +18,8 @@ tests:
       - {series: baton_gateway_exposed_generations, values: 0x150 60 60 0x50}
       - {series: baton_gateway_accepted_total, values: 0+10x200}
       - {series: 'baton_gateway_refused_total{reason="overloaded"}', values: 0x200}
-      - {series: baton_gateway_replicas_needed, values: 0.9x200}
+      - {series: 'baton_model_info{model="m"}', values: 1x200}
+      - {series: 'baton_gateway_holders_needed{stage="0"}', values: 0.9x200}
       - {series: 'up{job="baton-directory",instance="a"}', values: 1x150 0 0 1x50}
       - {series: 'up{job="baton-directory",instance="b"}', values: 1x200}
       - {series: 'baton_directory_serving{instance="a"}', values: 1x150 stale _ 0 1x50}
@@ -47,7 +48,8 @@ tests:
       - {series: baton_history_evicted_files_total, values: 0+1x200}
       - {series: baton_usage_unsaved_seconds, values: 0+15x200}
       - {series: 'baton_gateway_holders{stage="1",state="broken"}', values: 1x200}
-      - {series: baton_gateway_replicas_needed, values: 3x200}
+      - {series: 'baton_model_info{model="m"}', values: 1x200}
+      - {series: 'baton_gateway_holders_needed{stage="0"}', values: 3x200}
       - {series: 'up{job="baton-directory"}', values: 1x200}
       - {series: baton_directory_serving, values: 0x200}
       - {series: baton_directory_disk_free_bytes, values: 1000x200}
@@ -76,8 +78,8 @@ tests:
     input_series:
       - {series: 'baton_model_info{instance="a",model="large"}', values: 1x60}
       - {series: 'baton_model_info{instance="b",model="small"}', values: 1x60}
-      - {series: 'baton_gateway_replicas_needed{instance="a"}', values: 3x60}
-      - {series: 'baton_gateway_replicas_needed{instance="b"}', values: 2x60}
+      - {series: 'baton_gateway_holders_needed{instance="a",stage="0"}', values: 3x60}
+      - {series: 'baton_gateway_holders_needed{instance="b",stage="0"}', values: 2x60}
       - {series: 'baton_gateway_holders{instance="a",stage="0",state="serving"}', values: 10x60}
       - {series: 'baton_gateway_holders{instance="b",stage="0",state="serving"}', values: 2x60}
     promql_expr_test:
@@ -89,24 +91,39 @@ tests:
     interval: 15s
     input_series:
       - {series: 'baton_model_info{instance="old",model="m",model_version="old"}', values: 1x60}
-      - {series: 'baton_gateway_replicas_needed{instance="old"}', values: 1.1x60}
+      - {series: 'baton_gateway_holders_needed{instance="old",stage="0"}', values: 1.1x60}
       - {series: 'baton_gateway_holders{instance="old",stage="0",state="serving"}', values: 2x60}
       - {series: 'baton_model_info{instance="new",model="m",model_version="new"}', values: 1x60}
-      - {series: 'baton_gateway_replicas_needed{instance="new"}', values: 1.1x60}
+      - {series: 'baton_gateway_holders_needed{instance="new",stage="0"}', values: 1.1x60}
       - {series: 'baton_gateway_holders{instance="new",stage="0",state="serving"}', values: 2x60}
       - {series: 'baton_model_info{instance="full",model="m",model_version="full"}', values: 1x60}
-      - {series: 'baton_gateway_replicas_needed{instance="full"}', values: 2x60}
+      - {series: 'baton_gateway_holders_needed{instance="full",stage="0"}', values: 2x60}
       - {series: 'baton_gateway_holders{instance="full",stage="0",state="serving"}', values: 2x60}
     promql_expr_test:
       - expr: count by (model_version) (ALERTS{alertname="BatonTooFewReplicas",alertstate="firing"})
         eval_time: 14m
         exp_samples: [{labels: '{model_version="full"}', value: 1}]
 
+  - name: each stage is judged by its own need
+    interval: 15s
+    input_series:
+      - {series: 'baton_model_info{instance="a",model="m"}', values: 1x60}
+      - {series: 'baton_gateway_holders_needed{instance="a",stage="0"}', values: 1.5x60}
+      - {series: 'baton_gateway_holders{instance="a",stage="0",state="serving"}', values: 2x60}
+      - {series: 'baton_gateway_holders_needed{instance="a",stage="1"}', values: 8x60}
+      - {series: 'baton_gateway_holders{instance="a",stage="1",state="serving"}', values: 8x60}
+    promql_expr_test:
+      - expr: count by (stage) (ALERTS{alertname="BatonTooFewReplicas",alertstate="firing"})
+        eval_time: 14m
+        exp_samples: [{labels: '{stage="1"}', value: 1}]
+
   - name: the replicas of all cells count
     interval: 15s
     input_series:
-      - {series: 'baton_gateway_replicas_needed{instance="a"}', values: 30x60}
-      - {series: 'baton_gateway_replicas_needed{instance="b"}', values: 30x60}
+      - {series: 'baton_model_info{instance="a",model="m"}', values: 1x60}
+      - {series: 'baton_model_info{instance="b",model="m"}', values: 1x60}
+      - {series: 'baton_gateway_holders_needed{instance="a",stage="0"}', values: 30x60}
+      - {series: 'baton_gateway_holders_needed{instance="b",stage="0"}', values: 30x60}
       - {series: 'baton_gateway_holders{instance="a",cell="1",stage="0",state="serving"}', values: 40x60}
       - {series: 'baton_gateway_holders{instance="b",cell="2",stage="0",state="serving"}', values: 40x60}
     alert_rule_test:

@@ -58,9 +58,9 @@ directory:
   resources:
     requests: {cpu: 500m, memory: 512Mi}
 
-# Scales each model's stages by demand, in place of stage.replicas. Turn it on once the cluster offers
+# Scales each stage of a model by its own demand, in place of stage.replicas. Turn it on once the cluster offers
 # that demand as an external metric. For prometheus-adapter, the entry under externalRules is:
-#   - seriesQuery: baton_gateway_replicas_needed
+#   - seriesQuery: baton_gateway_holders_needed
 #     resources: {overrides: {namespace: {resource: namespace}}}
 #     metricsQuery: sum(<<.Series>>{<<.LabelMatchers>>})
 # Then undo an upgrade with another upgrade, since "helm rollback" asks for the replicas of that time.

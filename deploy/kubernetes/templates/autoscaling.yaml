@@ -15,8 +15,8 @@ spec:
     - type: External
       external:
         metric:
-          name: baton_gateway_replicas_needed
-          selector: {matchLabels: {pipeline: {{ $pipeline }}}}
+          name: baton_gateway_holders_needed
+          selector: {matchLabels: {pipeline: {{ $pipeline }}, stage: "{{ . }}"}}
         # The figure already has room for the loss of a machine or a zone.
         target: {type: AverageValue, averageValue: "1"}
 {{- end }}

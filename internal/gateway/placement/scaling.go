@@ -7,7 +7,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/health"
 )
 
-// This file works out how many replicas a demand needs. It goes by what is asked and what that costs,
+// This file works out how many holders of each stage a demand needs. It goes by what is asked and what that costs,
 // and not by how busy holders are: an engine that batches is always busy.
 
 // targetUse is how full the needed replicas would be after their largest loss. The rest is for bursts.
@@ -23,8 +23,10 @@ type Demand struct {
 	Requests, Prompts float64
 	// Length and Output are those of a typical generation at its end.
 	Length, Output float64
-	// Live is how many generations run, and Others how many of other gateways.
-	Live, Others float64
+	// Live is how many generations would run at once.
+	Live float64
+	// Share is the gateway's part of all running work.
+	Share float64
 }
 
 // costs are means over a stage's holders, as parts of one of them.
@@ -34,8 +36,8 @@ type costs struct {
 	generation    float64
 	// memory is a holder's bytes, and claim those that admission counts for each of its generations.
 	memory, claim float64
-	// interval is the seconds between two tokens at full speed.
-	interval float64
+	// latency is the seconds that a token spends at the stage, at full speed.
+	latency float64
 }
 
 // learnCosts keeps the last ones while no holder can tell any, so an outage changes nothing.
@@ -52,7 +54,7 @@ func (f *Fleet) learnCosts(stage int, measured []*Holder) {
 		c.generation += part / float64(f.MaxLive(h))
 		c.memory += part * float64(r.Memory)
 		used = used.plus(amount{f.claimed(h) - r.Results + pinned(h), float64(Live(h))})
-		c.interval += part * f.idleInterval(h).Seconds()
+		c.latency += part * (f.spec.StepDelay + r.Call).Seconds()
 	}
 	if used.generations > 0 {
 		c.claim = float64(used.bytes) / used.generations
@@ -60,19 +62,32 @@ func (f *Fleet) learnCosts(stage int, measured []*Holder) {
 	f.costs[stage] = c
 }
 
-// ReplicasFor returns this gateway's part of the replicas that are needed, with the room that admission keeps.
-// It goes by whichever is shortest at any stage: the engines' time, generations or memory.
-func (f *Fleet) ReplicasFor(d Demand) (needed float64) {
+// StageNeed is one gateway's part of what a stage needs, in holders.
+type StageNeed struct {
+	// Needed has the room that admission keeps for a loss, and some for bursts.
+	Needed float64
+	// Load is what the demand takes of the engines' time or of memory, whichever is more.
+	Load float64
+}
+
+// NeedsFor returns one for each stage. It goes by whichever is shortest there: the engines' time, generations or memory.
+func (f *Fleet) NeedsFor(d Demand) []StageNeed {
+	interval := 0.0
+	for _, c := range f.costs {
+		interval += c.latency
+	}
+	live := max(d.Live, d.Requests*d.Output*interval)
+	needs := make([]StageNeed, len(f.costs))
 	for stage, c := range f.costs {
-		live := max(d.Live, d.Requests*d.Output*c.interval)
 		time := d.Prompts*c.prompt + d.Requests*d.Output*c.token
-		memory := c.holdersFor(live, max(float64(f.bytes(stage, int(d.Length))), c.claim))
-		needed = max(needed, f.withHeadroom(stage, max(time, live*c.generation, memory)/targetUse, d.share()))
+		load := max(time, c.holdersFor(live, max(float64(f.bytes(stage, int(d.Length))), c.claim)))
+		needed := f.withHeadroom(stage, max(load, live*c.generation)/targetUse, d.Share)
 		if !slices.ContainsFunc(f.columns[stage], stays) { // all gateways together ask for at least one
 			needed = max(needed, 1/float64(f.Gateways()))
 		}
+		needs[stage] = StageNeed{needed, load}
 	}
-	return needed
+	return needs
 }
 
 // holdersFor counts whole generations, since none can be divided.
@@ -81,14 +96,6 @@ func (c *costs) holdersFor(generations, bytesEach float64) float64 {
 		return 0
 	}
 	return generations / max(math.Floor(c.memory/bytesEach), 1)
-}
-
-// share is the gateway's part of all running work.
-func (d Demand) share() float64 {
-	if d.Live == 0 {
-		return 0
-	}
-	return d.Live / (d.Live + d.Others)
 }
 
 // withHeadroom adds the gateway's share of the room for a loss to some holders of a stage. Zones are taken to grow evenly.

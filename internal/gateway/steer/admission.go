@@ -22,7 +22,7 @@ import (
 const (
 	// maxHistoryBytes bounds what all generations' histories may grow to.
 	maxHistoryBytes = 2 << 30
-	// maxRemembered bounds each table that clients can fill: of shares, refusals and warnings.
+	// maxRemembered bounds each table that clients can fill: of shares and warnings.
 	maxRemembered = 1 << 16
 	// The gateway is behind while round trips on most of its links, or tokens for clients, queue for over maxQueueing.
 	maxQueueing = 100 * time.Millisecond
@@ -257,11 +257,11 @@ func (s *Gateway) generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		overloaded.RetryAfter = a.retries.join(overloaded.RetryAfter, cmp.Or(overloaded.Spacing, a.demand.spacing()), request.Leeway, now)
 		a.refusedOverloaded++
 		a.refusals = min(a.refusals+1, 2*manyRefusals)
-		a.demand.refused(r.Names.Request, known-request.Saved())
+		a.demand.refused(known-request.Saved())
 		return nil, err
 	case errors.Is(err, placement.ErrNoLiveStage):
 		a.refusedNoStage++
-		a.demand.refused(r.Names.Request, known-request.Saved())
+		a.demand.refused(known-request.Saved())
 		return nil, err
 	case err != nil:
 		return nil, err
@@ -272,7 +272,7 @@ func (s *Gateway) generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	own.live, own.positions = own.live+1, own.positions+positions
 	a.sharesOf(r.Tier).charge(r.Client, cost)
 	if !r.Resumed {
-		own.demand.accepted(r.Names.Request, known-request.Saved())
+		own.demand.accepted(known-request.Saved())
 	}
 	g := s.Accept(r, request.Expected, sink, now)
 	g.Plan = &plan{records: records, prompt: len(r.Prompt), expected: request.Expected, positions: positions, extras: request.Extras}

@@ -6,10 +6,13 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/wire"
 )
 
 // This file measures what clients ask for, for an autoscaler.
+//
+// A gateway cannot tell a retry from a new client, and one client that retries at once is refused a thousand times a
+// second. So refusals count for at most as much as is served. Clients that obey Retry-After reach that bound too,
+// since they are told to come back at the pace of service. See journal/need-of-each-stage.md.
 
 const (
 	demandMemory = 10 * time.Second
@@ -26,22 +29,17 @@ type demand struct {
 	length, output float64
 	unread         uint64
 	ends           int
-	age            time.Duration
-	refusals       *[maxRemembered]countedRefusal
 }
 
-// countedRefusal keeps a request's retries from counting as new demand, until that has nearly faded.
-type countedRefusal struct {
-	request uint64
-	until   time.Duration // by demand.age
-}
-
-func (d *demand) observe(live, others int, elapsed time.Duration) {
+func (d *demand) observe(live, others int, serving bool, elapsed time.Duration) {
 	elapsed = min(elapsed, demandMemory)
 	left := math.Exp(-float64(elapsed) / float64(demandMemory))
-	d.time, d.live = d.time*left+elapsed.Seconds(), d.live*left+float64(live)*elapsed.Seconds()
-	d.age, d.others = d.age+elapsed, d.others*left+float64(others)*elapsed.Seconds()
-	d.offered, d.taken, d.prompts = d.offered*left, d.taken*left, d.prompts*left
+	d.time, d.offered, d.prompts = d.time*left+elapsed.Seconds(), d.offered*left, d.prompts*left
+	d.live, d.others = d.live*left, d.others*left
+	if serving { // in an outage generations pile up and none is accepted, and neither says anything of demand
+		d.live, d.others = d.live+float64(live)*elapsed.Seconds(), d.others+float64(others)*elapsed.Seconds()
+		d.taken *= left
+	}
 }
 
 // expect stands in for ended, until some generation has.
@@ -58,24 +56,10 @@ func (d *demand) ended(length, output int) {
 	d.output += (float64(output) - d.output) / float64(d.ends)
 }
 
-// offer counts a request, unless it was refused a moment ago. It returns the request's place in the table.
-func (d *demand) offer(request wire.Key, prompt int) *countedRefusal {
-	if d.refusals == nil {
-		d.refusals = new([maxRemembered]countedRefusal)
-	}
-	seen := &d.refusals[request[0]%maxRemembered]
-	if seen.request != request[1] || d.age >= seen.until {
-		*seen = countedRefusal{request[1], d.age + 2*demandMemory}
-		d.offered, d.prompts = d.offered+1, d.prompts+float64(prompt)
-	}
-	return seen
-}
+func (d *demand) refused(prompt int) { d.offered, d.prompts = d.offered+1, d.prompts+float64(prompt) }
 
-func (d *demand) refused(request wire.Key, prompt int) { d.offer(request, prompt) }
-
-func (d *demand) accepted(request wire.Key, prompt int) {
-	*d.offer(request, prompt) = countedRefusal{}
-	d.taken++
+func (d *demand) accepted(prompt int) {
+	d.offered, d.taken, d.prompts = d.offered+1, d.taken+1, d.prompts+float64(prompt)
 }
 
 // withdraw takes back a typical request, which another gateway counts.
@@ -101,26 +85,40 @@ func (d *demand) refusedUnread(total uint64) {
 }
 
 func (d *demand) lately() placement.Demand {
-	return placement.Demand{
-		Requests: d.offered / d.time, Prompts: d.prompts / d.time, Length: d.length, Output: d.output, Live: d.live / d.time, Others: d.others / d.time,
+	live := d.live / d.time
+	refused := min(max(d.offered-d.taken, 0), max(d.taken, live, 1))
+	requests := min(d.offered, d.taken+refused)
+	lately := placement.Demand{Requests: requests / d.time, Length: d.length, Output: d.output}
+	lately.Live = live * (1 + refused/max(d.taken, live, 1))
+	if d.offered > 0 {
+		lately.Prompts = lately.Requests * d.prompts / d.offered
 	}
+	if d.live > 0 {
+		lately.Share = d.live / (d.live + d.others)
+	}
+	return lately
 }
 
 func (s *Gateway) observeDemand(now clock.Time) {
-	a, live, others := &s.admission, s.admission.live, s.fleet.Others()
-	if !s.links.Leased(now) || s.health.LacksStage() { // they pile up, which is no sign of more demand
-		live, others = 0, 0
-	}
-	a.demand.observe(live, others, now-a.observedAt)
+	a := &s.admission
+	a.demand.observe(a.live, s.fleet.Others(), s.links.Leased(now) && !s.health.LacksStage(), now-a.observedAt)
 	if s.config.RefusedUnread != nil {
 		a.demand.refusedUnread(s.config.RefusedUnread())
 	}
 }
 
-func (s *Gateway) replicasNeeded() float64 {
+// Needs returns this gateway's part of what each stage needs.
+func (s *Gateway) Needs() []placement.StageNeed {
 	d := &s.admission.demand
 	if d.time == 0 || d.offered < leastDemand && s.admission.live == 0 {
-		return 0
+		return make([]placement.StageNeed, s.config.Spec.Stages)
 	}
-	return s.fleet.ReplicasFor(d.lately())
+	return s.fleet.NeedsFor(d.lately())
+}
+
+func (s *Gateway) replicasNeeded() (most float64) {
+	for _, need := range s.Needs() {
+		most = max(most, need.Needed)
+	}
+	return most
 }

@@ -3,18 +3,22 @@ package steer
 import (
 	"testing"
 	"time"
-
-	"fernhollow.example/baton/internal/wire"
 )
 
 func TestRequestsThatWereRefusedUnreadCountAsTypicalOnes(t *testing.T) {
 	var d demand
-	d.observe(0, 0, time.Second)
-	d.accepted(wire.Key{1, 2}, 100)
-	d.accepted(wire.Key{3, 4}, 300)
-	d.refusedUnread(8)
-	d.refusedUnread(8) // it is a total, so this adds none
+	d.observe(0, 0, true, time.Second)
+	for range 4 {
+		d.accepted(100)
+		d.accepted(300)
+	}
+	d.refusedUnread(2)
+	d.refusedUnread(2) // it is a total, so this adds none
 	if got := d.lately(); got.Requests != 10 || got.Prompts != 2000 {
 		t.Errorf("got %+v, want 10 requests of 200 positions", got)
+	}
+	d.refusedUnread(1000)
+	if got := d.lately(); got.Requests != 16 || got.Prompts != 3200 {
+		t.Errorf("after a flood got %+v, want twice the 8 that were accepted", got)
 	}
 }

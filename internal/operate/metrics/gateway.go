@@ -29,6 +29,7 @@ func Gateway(config GatewayConfig) http.Handler {
 		s.node(gateway.Name(), config.Version, stats.Node, stats.Fenced)
 		s.model(gateway.Spec())
 		s.generations(stats.OwnerStats)
+		s.needs(gateway.Needs())
 		s.holders(gateway.Holders(), gateway.Spec().Stages, stats.Cell)
 		s.add("gateway_dropped_hook_calls_total", "Tokens, moves and traces that went unrecorded because the recording fell behind.", float64(stats.DroppedHookCalls))
 		s.front(config.Front())
@@ -44,7 +45,7 @@ func Gateway(config GatewayConfig) http.Handler {
 func (s scrape) generations(stats baton.OwnerStats) {
 	s.add("gateway_generations", "Generations that the gateway runs.", float64(stats.Live))
 	s.add("gateway_exposed_generations", "Generations that need a standby copy and lack one.", float64(stats.Exposed))
-	s.add("gateway_replicas_needed", "This gateway's part of the replicas that demand needs. Scale on its sum over gateways.", stats.ReplicasNeeded)
+	s.add("gateway_replicas_needed", "The highest of gateway_holders_needed. To scale whole replicas, use its sum over gateways.", stats.ReplicasNeeded)
 	s.add("gateway_accepted_total", "Requests accepted. Each is running or has ended.", float64(stats.Accepted))
 	s.split("gateway_ended_total", "Generations that have ended.", "outcome", map[string]uint64{
 		"completed": stats.Completed, "cancelled": stats.Cancelled, "failed": stats.Failed,
@@ -64,6 +65,13 @@ func (s scrape) generations(stats baton.OwnerStats) {
 	s.add("gateway_suspicions_total", "Times that a stage process went silent.", float64(stats.Suspicions))
 	s.add("gateway_evictions_total", "Times that all work was taken back from a stage process.", float64(stats.Evictions))
 	s.add("gateway_complaints_total", "Reports from a stage process that it cannot reach another.", float64(stats.Complaints))
+}
+
+func (s scrape) needs(needs []baton.StageNeed) {
+	for stage, need := range needs {
+		s.add("gateway_holders_needed", "This gateway's part of the processes that demand needs of a stage. Scale the stage on its sum over gateways.",
+			need.Needed, "stage", strconv.Itoa(stage))
+	}
 }
 
 func (s scrape) front(stats openai.Stats) {

@@ -82,6 +82,8 @@ type Report struct {
 	Directories []Process `json:"directories"`
 	Gateways    []Process `json:"gateways"`
 	Endpoints   []Process `json:"endpoints"`
+	// Needs has the stages for which requests have come lately.
+	Needs []Need `json:"needs,omitempty"`
 	// DirectoryFault says why the directory cannot take writes, if it cannot.
 	DirectoryFault string           `json:"directory_fault,omitempty"`
 	Controls       control.Controls `json:"controls,omitzero"`
@@ -202,6 +204,7 @@ func (r *Report) addHolders(entries []directory.Entry, notes map[uint64][]byte) 
 			if info.Opinions = roster.OpinionsOf(info, notes[entry.Instance]); info.Opinions != nil && info.Opinions.Omitted > 0 {
 				row.Reason = fmt.Sprintf("unable to use %d more stages than it can list", info.Opinions.Omitted)
 			}
+			r.addNeeds(info, roster.NeedsOf(notes[entry.Instance]))
 			r.Gateways, judges = append(r.Gateways, row), append(judges, newJudge(row.Name, info))
 		} else {
 			r.Endpoints = append(r.Endpoints, row)
@@ -237,6 +240,9 @@ func (r Report) All() []Process { return slices.Concat(r.Directories, r.Gateways
 
 // Sort puts the rows in the order of their numbers. A name's serving holder is its first row.
 func (r Report) Sort() {
+	slices.SortFunc(r.Needs, func(a, b Need) int {
+		return cmp.Or(strings.Compare(a.ModelName, b.ModelName), strings.Compare(a.Model, b.Model), a.Stage-b.Stage)
+	})
 	for _, rows := range [][]Process{r.Directories, r.Gateways, r.Endpoints} {
 		slices.SortFunc(rows, func(a, b Process) int {
 			return cmp.Or(a.Replica-b.Replica, a.Stage-b.Stage, len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name),
@@ -262,10 +268,15 @@ func (r Report) MarshalJSON() ([]byte, error) {
 		Epoch   uint64 `json:"epoch"`
 		Live    int    `json:"live"`
 	}
+	type need struct {
+		Need
+		Serving int `json:"serving"`
+	}
 	return json.Marshal(struct {
 		Directories    []member         `json:"directories"`
 		Gateways       []gateway        `json:"gateways"`
 		Endpoints      []endpoint       `json:"endpoints"`
+		Needs          []need           `json:"needs,omitempty"`
 		DirectoryFault string           `json:"directory_fault,omitempty"`
 		Controls       control.Controls `json:"controls,omitzero"`
 		NoDirectory    *NoDirectory     `json:"no_directory,omitempty"`
@@ -274,11 +285,12 @@ func (r Report) MarshalJSON() ([]byte, error) {
 		convert(r.Directories, func(p Process) member { return member{p, p.Leader} }),
 		convert(r.Gateways, func(p Process) gateway { return gateway{p, p.Live} }),
 		convert(r.Endpoints, func(p Process) endpoint { return endpoint{p, p.Replica, p.Stage, p.Epoch, p.Live} }),
+		convert(r.Needs, func(n Need) need { return need{n, r.Serving(n)} }),
 		r.DirectoryFault, r.Controls, r.NoDirectory, r.Warnings(),
 	})
 }
 
-func convert[T any](rows []Process, to func(Process) T) []T {
+func convert[Row, T any](rows []Row, to func(Row) T) []T {
 	converted := make([]T, len(rows))
 	for i, row := range rows {
 		converted[i] = to(row)

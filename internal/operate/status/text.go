@@ -44,6 +44,7 @@ func (r Report) Text(layout Layout) string {
 	table(&b, "GATEWAY\tSTATE\tLIVE\tPID\tHOST\tURL\tMODEL\tVERSION\tZONE\tBATON", r.Gateways, func(p Process) []any {
 		return []any{p.Name, p.State, r.live(p), orDash(p.PID), orDash(p.Host), orDash(p.URL), orDash(p.ModelName), orDash(p.Model), orDash(p.Zone), orDash(p.Release)}
 	})
+	r.needsTable(&b)
 	if layout.All || len(r.Endpoints) <= tableRows {
 		r.stageTable(&b, r.Endpoints)
 		return b.String()

@@ -1,11 +1,15 @@
 package sim
 
 import (
+	"errors"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/model"
 )
 
@@ -108,5 +112,50 @@ func TestARequestThatKeepsComingKeepsAskingForAReplica(t *testing.T) {
 		if s.runFor(time.Second); refusal == nil || s.replicasNeeded() < 1 {
 			t.Fatalf("try %d got %v, and the figure is %g", try, refusal, s.replicasNeeded())
 		}
+	}
+}
+
+// endSink is for a request of which only the end matters.
+type endSink struct {
+	deafSink
+	ended func()
+}
+
+func (k *endSink) End(error, bool) { k.ended() }
+
+// neededByClients returns the figure for 48 clients that each have one request at a time, where about 20 fit.
+func neededByClients(t *testing.T, newPrompt bool, pause func(retryAfter time.Duration) time.Duration) float64 {
+	t.Helper()
+	s := newScript(t, oneStage, replicas(3), func(s *setup) { s.memory, s.stateBytes, s.cost = 512<<10, 256, 10*time.Microsecond })
+	s.requested[0] = true
+	var ask func(prompt []model.Token)
+	askAnew := func() { ask(randomPrompt(s.random, 50)) }
+	ask = func(prompt []model.Token) {
+		request, gateway := owner.Request{Prompt: prompt, MaxTokens: 100}, s.gateway()
+		owner.NameRequest(&request, s.spec, true)
+		gateway.turn(func(now clock.Time) {
+			_, err := gateway.owner.Generate(&request, &endSink{ended: func() { s.after(s.upTo(20*time.Millisecond), askAnew) }}, now)
+			if refusal, ok := errors.AsType[*placement.OverloadedError](err); ok && newPrompt {
+				s.after(pause(refusal.RetryAfter), askAnew)
+			} else if ok {
+				s.after(pause(refusal.RetryAfter), func() { ask(prompt) })
+			}
+		})
+	}
+	for range 48 {
+		s.after(s.upTo(time.Second), askAnew)
+	}
+	s.runFor(time.Minute)
+	return s.replicasNeeded()
+}
+
+func TestTheSameClientsNeedAsMuchHoweverTheyRetry(t *testing.T) {
+	t.Parallel()
+	obey := func(retryAfter time.Duration) time.Duration { return retryAfter }
+	hurry := func(time.Duration) time.Duration { return 50 * time.Millisecond }
+	figures := []float64{neededByClients(t, false, obey), neededByClients(t, true, obey), neededByClients(t, false, hurry), neededByClients(t, true, hurry)}
+	measured(t, "obeying Retry-After with the same prompt and a new one, and then not: %.1f", figures)
+	if slices.Min(figures) < 5 || slices.Max(figures) > 1.2*slices.Min(figures) {
+		t.Error("want over 5 replicas, and as many within a fifth")
 	}
 }
