@@ -54,7 +54,7 @@ func (k *sink) Answered(err error) {
 }
 
 func (k *sink) StartHere(order *owner.Request, now clock.Time) (err error) {
-	if k.generation, err = k.gateway.owner.Generate(order, k, now); err == nil {
+	if k.generation, err = k.generateInTurn(order, now); err == nil {
 		k.relayed = nil
 	}
 	return err

@@ -84,6 +84,7 @@ type HolderView struct {
 // GatewayStats are a gateway's gauges and counters.
 type GatewayStats struct {
 	OwnerStats
+	QueueStats
 	Node NodeStats
 	// RefusedDraining counts the new requests that were refused with ErrDraining, without batch work.
 	RefusedDraining uint64
@@ -96,6 +97,8 @@ func (g *Gateway) Stats() GatewayStats {
 	stats := GatewayStats{Node: g.process.Node.Stats(), RefusedDraining: g.turnedAway.Load()}
 	g.process.Node.Inspect(func(clock.Time) {
 		stats.OwnerStats, stats.DroppedHookCalls = OwnerStats(g.owner.Stats()), g.hooks.dropped
+		stats.QueueStats = g.queued
+		stats.Queued = g.queue.Len()
 	})
 	stats.RefusedOverloaded += g.frontRefusals.Load()
 	return stats

@@ -16,6 +16,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/cursor"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/gateway/queue"
 	"fernhollow.example/baton/internal/gateway/steer"
 	"fernhollow.example/baton/internal/operate/control"
 	"fernhollow.example/baton/internal/operate/opinion"
@@ -119,7 +120,10 @@ type GatewayConfig struct {
 	Folder string
 	// MaxGenerations is the most that the gateway runs at once. Signed resumes may double it.
 	MaxGenerations int
-	Standby        Standby
+	// QueueTime is the longest that a new request waits for room before it has its answer, up to [MaxQueueTime]. Batch work
+	// does not wait, nor does a client that has been refused for longer than that. Negative means that nobody does.
+	QueueTime time.Duration
+	Standby   Standby
 	// NoZoneReserve admits more in a fleet of three or more zones: it leaves room for the loss of a machine, and not of a zone.
 	NoZoneReserve bool
 	// Permit is how long a stage on a quiet link may be silent before it loses its work.
@@ -188,7 +192,9 @@ type Gateway struct {
 	verdicts      atomic.Pointer[opinion.Verdicts]
 
 	// Guarded by the node's lock.
-	owner *steer.Gateway
+	owner  *steer.Gateway
+	queue  *queue.Queue
+	queued QueueStats
 	departure
 	others   otherVersions
 	resumes  cursor.Ledger
@@ -199,10 +205,11 @@ type Gateway struct {
 // StartGateway returns once the gateway holds its name, or serves as a guest, and knows the cluster. ctx bounds only that.
 func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	config.Permit, config.MaxGenerations = cmp.Or(config.Permit, DefaultPermit), cmp.Or(config.MaxGenerations, DefaultMaxGenerations)
+	config.QueueTime = cmp.Or(config.QueueTime, DefaultQueueTime)
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	g := &Gateway{config: config, departure: departure{openGateways: map[string]openGateway{}}}
+	g := &Gateway{config: config, queue: queue.New(config.QueueTime), departure: departure{openGateways: map[string]openGateway{}}}
 	g.others = otherVersions{peers: map[string]foreigner{}, gateways: map[string]foreigner{}, stages: map[string]foreigner{}}
 	p := &g.process
 	var err error
@@ -217,7 +224,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	}
 	g.owner = steer.New(steer.Config{
 		Spec: g.spec, Permit: config.Permit, Standby: placement.Standby(config.Standby), MaxGenerations: config.MaxGenerations, NoZoneReserve: config.NoZoneReserve,
-		RefusedUnread: g.frontRefusals.Load, CellSize: config.cellSize, BookCaught: g.noteBookCaught, AwaitsBooks: true,
+		RefusedUnread: g.frontRefusals.Load, Queued: g.queue.Len, CellSize: config.cellSize, BookCaught: g.noteBookCaught, AwaitsBooks: true,
 		Random: node.NewRandom(), Audit: p.Recorder(), Logger: p.Config.Logger, WhyUnreachable: g.whyUnreachable,
 		DeliveryWait: func() time.Duration { return time.Duration(g.deliveryWait.Load()) },
 		ClockStart:   time.Duration(time.Now().UnixNano()) - clock.Now(),
@@ -278,6 +285,8 @@ func (c GatewayConfig) validate() error {
 		return fmt.Errorf("permit is %v, want at least %v", c.Permit, MinPermit)
 	case c.MaxGenerations < 0:
 		return fmt.Errorf("max generations is %d, want more than 0", c.MaxGenerations)
+	case c.QueueTime > MaxQueueTime:
+		return fmt.Errorf("queue time is %v, want at most %v", c.QueueTime, MaxQueueTime)
 	case c.Standby > StandbyNever:
 		return fmt.Errorf("standby policy %d does not exist", uint8(c.Standby))
 	}
@@ -342,6 +351,7 @@ func (m gatewayMachine) Tick(now clock.Time) {
 	m.gateway.lookForTrouble(now)
 	m.Gateway.Tick(now)
 	m.Ticked(now, clock.Now())
+	m.gateway.queue.Tick(now)
 	m.gateway.notifier.run()
 }
 
@@ -349,7 +359,7 @@ func (m gatewayMachine) Deadline() clock.Time {
 	if len(m.gateway.notifier.due) > 0 {
 		return clock.Now()
 	}
-	return m.Gateway.Deadline()
+	return min(m.Gateway.Deadline(), m.gateway.queue.Deadline())
 }
 
 // Name returns the gateway's endpoint name, such as gateway/0.

@@ -47,6 +47,9 @@ type Request struct {
 	// Caller goes into the trace too.
 	Caller TraceContext
 
+	// NoQueue refuses the request at once if there is no room, as for one that has already waited at another gateway.
+	NoQueue bool
+
 	// Resumable allows [Stream.AppendCursor].
 	Resumable bool
 	// Ticket gives all tries of a resumable request one id, in case an acceptance is lost on its way.
@@ -122,8 +125,8 @@ func invalid(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalidRequest, fmt.Sprintf(format, args...))
 }
 
-// Generate accepts a request or refuses it, at once unless a stage is just joining or room
-// is just being measured. It then takes up to 0.8 s.
+// Generate accepts a request or refuses it. In a burst, a new one first waits for room: see [GatewayConfig.QueueTime].
+// Any other has its answer at once, or within 0.8 s while a stage is joining or room is being measured.
 // An accepted one completes or fails; ending ctx cancels it. The request's slices are not kept.
 func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error) {
 	if err := request.validate(&g.spec); err != nil {
@@ -155,7 +158,8 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 	}
 	owner.NameRequest(&order, g.spec, request.Sampling.Seed != 0)
 	order.Client = request.Client // The names have the salt now, and a new salt must not earn a new share.
-	if err := (*sink)(s).findOwner(ctx, &order, brought); err != nil {
+	mayQueue := !request.NoQueue && !mayHaveStarted && s.tier > Batch
+	if err := (*sink)(s).admit(ctx, &order, brought, mayQueue); err != nil {
 		if errors.Is(err, ErrDraining) && request.Cursor == "" && s.tier > Batch {
 			g.turnedAway.Add(1)
 		}
@@ -197,7 +201,7 @@ func (k *sink) offer(ctx context.Context, order *owner.Request, brought cursor.R
 	if !early {
 		return err
 	}
-	waiting, cancel := context.WithTimeout(ctx, newcomerTime)
+	waiting, cancel := context.WithTimeout(ctx, k.patience())
 	defer cancel()
 	if !g.process.Node.UntilBatched(waiting, settled) {
 		order.Patient, err = false, ErrDraining
@@ -219,6 +223,7 @@ func (k *sink) start(ctx context.Context, order *owner.Request, now clock.Time) 
 		g.troubles.awakeAt, g.troubles.lookAt = now, now // an idle gateway's sleep is no pause
 	}
 	k.mayHandOff = k.mayHandOff && !g.draining
+	order.MayQueue = order.MayQueue && (k.waiter != nil || g.queue.Takes(classOf(order), positionsOf(order), now))
 	if k.askCells(ctx, order, now) {
 		return errAskingCells
 	}

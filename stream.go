@@ -52,6 +52,7 @@ type Stream struct {
 	// Guarded by the node's lock.
 	generation *owner.Generation
 	relaying
+	queueing
 	unwatch    func() bool
 	mayHandOff bool
 	hasCursor  bool // even before the first token

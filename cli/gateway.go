@@ -28,6 +28,7 @@ const balancerDelay = time.Second
 type gatewayFlags struct {
 	APIKeys        string        `name:"api-keys" type:"path" placeholder:"FILE" help:"The keys that clients must send, one to a line, each perhaps with name=NAME, weight=NUMBER and tier=priority, standard or batch. A change takes effect within a second, or at once on SIGHUP. Without them, anyone on this machine may ask, and --http must be on loopback."`
 	MaxGenerations int           `default:"20000" help:"Generations that one gateway runs at once. Past it, new requests get 429; resumes may double it. Higher takes more memory, and puts more streams on one process."`
+	QueueTime      time.Duration `default:"3s" help:"The longest that a new request waits for room before it is accepted or gets 429, up to 1m. Longer serves larger bursts, and makes their clients wait. A lasting overload is refused at once, and so is everything at 0."`
 	Standby        baton.Standby `default:"budget" help:"Which generations keep a copy of their state on a peer: never, always, or budget for those that would take long to rebuild. Copies cost memory and bandwidth, and shorten recovery."`
 	NoZoneReserve  bool          `help:"With three or more zones, leave room only for the loss of a machine, and not of a zone. The fleet then admits more, and streams may wait or fail if it loses a zone while it is full."`
 	Permit         time.Duration `default:"120ms" help:"The shortest time that a silent stage keeps its work. Shorter recovers from a freeze sooner, and takes more hiccups for freezes."`
@@ -36,7 +37,8 @@ type gatewayFlags struct {
 }
 
 func (f *gatewayFlags) check() error {
-	return cmp.Or(within("max-generations", f.MaxGenerations, 1, 10_000_000), within("permit", f.Permit, baton.MinPermit, 10*time.Second))
+	return cmp.Or(within("max-generations", f.MaxGenerations, 1, 10_000_000), within("permit", f.Permit, baton.MinPermit, 10*time.Second),
+		within("queue-time", f.QueueTime, 0, baton.MaxQueueTime))
 }
 
 type gatewayCommand struct {
@@ -97,7 +99,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return err
 	}
 	config := baton.GatewayConfig{Model: model, MaxGenerations: c.MaxGenerations, Standby: c.Standby, Permit: c.Permit, BalancerDelay: balancerDelay}
-	config.NoZoneReserve = c.NoZoneReserve
+	config.NoZoneReserve, config.QueueTime = c.NoZoneReserve, cmp.Or(c.QueueTime, -1)
 	if config.Index, err = c.index(); err != nil {
 		return err
 	}

@@ -186,7 +186,7 @@ func (s *Server) start(c *completion, r *http.Request, account *account, usedRes
 	c.Tier = c.tierUnder(account)
 	c.Caller = baton.TraceContext{TraceParent: r.Header.Get("Traceparent"), TraceState: r.Header.Get("Tracestate")}
 	c.Ticket, c.FirstTry = r.Header.Get(ticket.Header), r.Header.Get(ticket.FirstHeader) != ""
-	c.Cell = r.Header.Get(ticket.CellHeader)
+	c.Cell, c.NoQueue = r.Header.Get(ticket.CellHeader), r.Header.Get(resume.NoQueueHeader) != ""
 	c.KeepsStartCursor = r.Header.Get(startHeader) == "keep"
 	if c.Resumable || c.Cursor != "" {
 		c.Format, c.Stops = c.format(s.spelling(), c.parses()), true

@@ -62,6 +62,8 @@ type Request struct {
 	Resumed bool
 	// Patient means that the caller would offer it again in a moment, once more has been measured.
 	Patient bool
+	// MayQueue means that the caller will wait for room and offer it again, so a refusal for load does not count as one.
+	MayQueue bool
 	// Client says who asks. Clients never share state, and under overload they share the cluster by Weight.
 	Client string
 	Weight float64

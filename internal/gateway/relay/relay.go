@@ -65,8 +65,8 @@ type Cell interface {
 type Counts struct {
 	// ToState went to the cell that has their state or their prefix, and ToRoom to one that had room.
 	ToState, ToRoom uint64
-	// Overflowing have been refused here, and wait for the answer of such a cell.
-	Overflowing uint64
+	// Overflowed were counted as refused here, and have gone to such a cell or wait for its answer.
+	Overflowed uint64
 }
 
 // Relay is one gateway's front and back. It is not safe for concurrent use.
@@ -121,8 +121,8 @@ func (r *Relay) Stop(now clock.Time) {
 func (r *Relay) Counts() Counts {
 	counts := r.counts
 	for _, s := range r.streams {
-		if s.chosen.overflow && !s.accepted {
-			counts.Overflowing++
+		if s.chosen.overflow && !s.accepted && !s.request.MayQueue {
+			counts.Overflowed++
 		}
 	}
 	return counts

@@ -142,7 +142,10 @@ func (s *Stream) countRelay() {
 	case s.accepted:
 	case s.chosen.overflow:
 		r.counts.ToRoom++
-		r.cell.Overflowed()
+		if !s.request.MayQueue { // or else its refusal here was not counted
+			r.counts.Overflowed++
+			r.cell.Overflowed()
+		}
 	default:
 		r.counts.ToState++
 	}
@@ -150,7 +153,7 @@ func (s *Stream) countRelay() {
 
 func (s *Stream) accept() {
 	if !s.accepted {
-		s.accepted, s.request.Resumed, s.request.Patient = true, true, false
+		s.accepted, s.request.Resumed, s.request.Patient, s.request.MayQueue = true, true, false, false
 		s.client.Answered(nil)
 	}
 }

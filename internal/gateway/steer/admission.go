@@ -253,15 +253,17 @@ func (s *Gateway) generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		return nil, placement.ErrMeasuring
 	case err != nil && request.Batch: // it is expected to ask for more than there is
 		return nil, err
+	case overloaded != nil && r.MayQueue: // only its last try counts
+		return nil, err
 	case overloaded != nil:
 		overloaded.RetryAfter = a.retries.join(overloaded.RetryAfter, cmp.Or(overloaded.Spacing, a.demand.spacing()), request.Leeway, now)
 		a.refusedOverloaded++
 		a.refusals = min(a.refusals+1, 2*manyRefusals)
-		a.demand.refused(known-request.Saved())
+		a.demand.refused(known - request.Saved())
 		return nil, err
 	case errors.Is(err, placement.ErrNoLiveStage):
 		a.refusedNoStage++
-		a.demand.refused(known-request.Saved())
+		a.demand.refused(known - request.Saved())
 		return nil, err
 	case err != nil:
 		return nil, err
@@ -272,7 +274,7 @@ func (s *Gateway) generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	own.live, own.positions = own.live+1, own.positions+positions
 	a.sharesOf(r.Tier).charge(r.Client, cost)
 	if !r.Resumed {
-		own.demand.accepted(known-request.Saved())
+		own.demand.accepted(known - request.Saved())
 	}
 	g := s.Accept(r, request.Expected, sink, now)
 	g.Plan = &plan{records: records, prompt: len(r.Prompt), expected: request.Expected, positions: positions, extras: request.Extras}

@@ -197,3 +197,6 @@ func (s *Gateway) expireClaims(now clock.Time) {
 		return true
 	})
 }
+
+// HasClaims reports whether a sink's request has claimed some room, and awaits the outcome.
+func (s *Gateway) HasClaims(sink owner.Sink) bool { return s.claims.bySink[sink] != nil }

@@ -11,7 +11,8 @@ import (
 // This file measures what clients ask for, for an autoscaler.
 //
 // A gateway cannot tell a retry from a new client, and one client that retries at once is refused a thousand times a
-// second. So refusals count for at most as much as is served. Clients that obey Retry-After reach that bound too,
+// second. So refused and queued requests count for at most as much as is served.
+// Clients that obey Retry-After reach that bound too,
 // since they are told to come back at the pace of service. See journal/need-of-each-stage.md.
 
 const (
@@ -24,18 +25,18 @@ const (
 type demand struct {
 	time                    float64 // in seconds
 	offered, taken, prompts float64 // requests, requests and positions
-	live, others            float64 // generations times seconds
+	live, others, queued    float64 // generations times seconds
 	// length and output are those of a typical generation at its end.
 	length, output float64
 	unread         uint64
 	ends           int
 }
 
-func (d *demand) observe(live, others int, serving bool, elapsed time.Duration) {
+func (d *demand) observe(live, others, queued int, serving bool, elapsed time.Duration) {
 	elapsed = min(elapsed, demandMemory)
 	left := math.Exp(-float64(elapsed) / float64(demandMemory))
 	d.time, d.offered, d.prompts = d.time*left+elapsed.Seconds(), d.offered*left, d.prompts*left
-	d.live, d.others = d.live*left, d.others*left
+	d.live, d.others, d.queued = d.live*left, d.others*left, d.queued*left+float64(queued)*elapsed.Seconds()
 	if serving { // in an outage generations pile up and none is accepted, and neither says anything of demand
 		d.live, d.others = d.live+float64(live)*elapsed.Seconds(), d.others+float64(others)*elapsed.Seconds()
 		d.taken *= left
@@ -86,10 +87,11 @@ func (d *demand) refusedUnread(total uint64) {
 
 func (d *demand) lately() placement.Demand {
 	live := d.live / d.time
-	refused := min(max(d.offered-d.taken, 0), max(d.taken, live, 1))
-	requests := min(d.offered, d.taken+refused)
-	lately := placement.Demand{Requests: requests / d.time, Length: d.length, Output: d.output}
-	lately.Live = live * (1 + refused/max(d.taken, live, 1))
+	served := max(d.taken, live, 1)
+	refused, queued := max(d.offered-d.taken, 0)/served, d.queued/d.time/max(live, 1)
+	unmet := min(refused+queued, 1) // as a share of what is served
+	requests := min(d.offered, d.taken) + unmet*served
+	lately := placement.Demand{Requests: requests / d.time, Live: live * (1 + unmet), Length: d.length, Output: d.output}
 	if d.offered > 0 {
 		lately.Prompts = lately.Requests * d.prompts / d.offered
 	}
@@ -100,8 +102,11 @@ func (d *demand) lately() placement.Demand {
 }
 
 func (s *Gateway) observeDemand(now clock.Time) {
-	a := &s.admission
-	a.demand.observe(a.live, s.fleet.Others(), s.links.Leased(now) && !s.health.LacksStage(), now-a.observedAt)
+	a, queued := &s.admission, 0
+	if s.config.Queued != nil {
+		queued = s.config.Queued()
+	}
+	a.demand.observe(a.live, s.fleet.Others(), queued, s.links.Leased(now) && !s.health.LacksStage(), now-a.observedAt)
 	if s.config.RefusedUnread != nil {
 		a.demand.refusedUnread(s.config.RefusedUnread())
 	}

@@ -7,7 +7,7 @@ import (
 
 func TestRequestsThatWereRefusedUnreadCountAsTypicalOnes(t *testing.T) {
 	var d demand
-	d.observe(0, 0, true, time.Second)
+	d.observe(0, 0, 0, true, time.Second)
 	for range 4 {
 		d.accepted(100)
 		d.accepted(300)

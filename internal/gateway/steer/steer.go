@@ -62,6 +62,8 @@ type Config struct {
 	DeliveryWait func() time.Duration
 	// RefusedUnread counts the requests that were refused before they came here. It may be nil.
 	RefusedUnread func() uint64
+	// Queued is the number of requests that wait for room. It may be nil.
+	Queued func() int
 	// AwaitsBooks has no newcomer admitted before OpenBooks, since a stored book may refute it.
 	AwaitsBooks bool
 	// BookCaught says that a page of Books has just found a fault, and should be stored at once. It may be nil.

@@ -364,7 +364,7 @@ type Stats struct {
 // Stats returns the present figures.
 func (s *Gateway) Stats() Stats {
 	c, a, relayed := s.Counts(), &s.admission, s.Relay.Counts()
-	overflowed := min(relayed.Overflowing+relayed.ToRoom, a.refusedOverloaded)
+	overflowed := min(relayed.Overflowed, a.refusedOverloaded)
 	return Stats{
 		Relayed: s.Relay.Live(), RelayedToState: relayed.ToState, RelayedToRoom: relayed.ToRoom, Cell: s.Cell(), Cells: s.scope.Count(),
 		Live: s.Live(), Exposed: min(s.exposed, s.Live()), Accepted: a.accepted, Completed: c.Completed, Cancelled: c.Cancelled, Failed: c.Failed,

@@ -19,6 +19,8 @@ const (
 	// RefusedHeader tells a gateway how many requests like this one were refused for it, up to [MaxRefused]. Its
 	// figures for scaling would miss them otherwise.
 	RefusedHeader = "Baton-Refused"
+	// NoQueueHeader, with any value, keeps a request from waiting for room. One that a gateway has refused has had its wait.
+	NoQueueHeader = "Baton-No-Queue"
 	// MaxRefused bounds what one request can add to those figures.
 	MaxRefused = 1000
 	// A class of requests may have spareRefusals at gateways, and one more at each tick.

@@ -29,6 +29,7 @@ func Gateway(config GatewayConfig) http.Handler {
 		s.node(gateway.Name(), config.Version, stats.Node, stats.Fenced)
 		s.model(gateway.Spec())
 		s.generations(stats.OwnerStats)
+		s.queue(stats.QueueStats)
 		s.needs(gateway.Needs())
 		s.holders(gateway.Holders(), gateway.Spec().Stages, stats.Cell)
 		s.add("gateway_dropped_hook_calls_total", "Tokens, moves and traces that went unrecorded because the recording fell behind.", float64(stats.DroppedHookCalls))
@@ -65,6 +66,12 @@ func (s scrape) generations(stats baton.OwnerStats) {
 	s.add("gateway_suspicions_total", "Times that a stage process went silent.", float64(stats.Suspicions))
 	s.add("gateway_evictions_total", "Times that all work was taken back from a stage process.", float64(stats.Evictions))
 	s.add("gateway_complaints_total", "Reports from a stage process that it cannot reach another.", float64(stats.Complaints))
+}
+
+func (s scrape) queue(stats baton.QueueStats) {
+	s.add("gateway_queued_requests", "New requests that are waiting for room.", float64(stats.Queued))
+	s.add("gateway_queued_total", "Requests that have waited for room, whatever came of them.", float64(stats.Waited))
+	s.add("gateway_queued_seconds_total", "The time that they waited.", stats.WaitedFor.Seconds())
 }
 
 func (s scrape) needs(needs []baton.StageNeed) {
