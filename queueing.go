@@ -14,8 +14,12 @@ import (
 
 // This file has a new request wait for room. Package queue says who may, and in which order they try.
 
-// DefaultQueueTime is the default of GatewayConfig.QueueTime. MaxQueueTime leaves a request's ticket time for a retry.
-const DefaultQueueTime, MaxQueueTime = 3 * time.Second, time.Minute
+const (
+	// DefaultQueueTime is the default of GatewayConfig.QueueTime. A resuming client takes a longer silence for a lost gateway.
+	DefaultQueueTime = 2500 * time.Millisecond
+	// MaxQueueTime leaves a request's ticket time for a retry.
+	MaxQueueTime = time.Minute
+)
 
 // lastTryTime is what a request's last try may take. As much again is left for its answer to reach the client.
 const lastTryTime = 200 * time.Millisecond

@@ -101,6 +101,7 @@ func TestFlagsHaveTheLibrarysDefaults(t *testing.T) {
 	up := parse(t, "up").Up
 	for flag, same := range map[string]bool{
 		"permit":          up.Permit == baton.DefaultPermit,
+		"queue-time":      up.QueueTime == baton.DefaultQueueTime,
 		"max-generations": up.MaxGenerations == baton.DefaultMaxGenerations,
 		"memory":          up.Memory == baton.DefaultMemory,
 		"drain-timeout":   up.DrainTimeout == baton.DefaultDrainTimeout,

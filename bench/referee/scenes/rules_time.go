@@ -119,6 +119,7 @@ func neverSilent(rec *Record, v *Verdict) {
 }
 
 func refusals(rec *Record, v *Verdict) {
+	limits := map[int]time.Duration{429: 3 * time.Second, 503: time.Second} // a request may wait for room
 	codes := map[string]int{"overloaded": 429, "no_live_stage": 503, "draining": 503}
 	for r, a := range rec.attempts() {
 		if !a.refused() || a.End != clean {
@@ -127,7 +128,7 @@ func refusals(rec *Record, v *Verdict) {
 		took := a.Answered - a.Sent - rec.excused(a.Gateway, a.Sent, a.Answered, gatewayFrozen)
 		e := a.find(errorEvent)
 		v.Longest = max(v.Longest, took)
-		v.check(e != nil && codes[e.Code] == a.Status && a.RetryAfter != "" && took <= time.Second && rec.mayRefuse(a),
+		v.check(e != nil && codes[e.Code] == a.Status && a.RetryAfter != "" && took <= limits[a.Status] && rec.mayRefuse(a),
 			rec.story(r, a, "%d after %v with Retry-After %q: %+v", a.Status, took, a.RetryAfter, e))
 	}
 }

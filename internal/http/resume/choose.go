@@ -193,18 +193,27 @@ func (s *search) send(ctx context.Context) (*connection, error) {
 		if final := s.note(c.gateway, err); final {
 			return nil, err
 		}
+		if classify(err) == refused {
+			s.setHeader(NoQueueHeader, "1")
+		}
 	}
 	return nil, cmp.Or(s.answer, ErrUnreachable)
 }
 
 // dropHeader leaves one out of later tries.
-func (s *search) dropHeader(name string) {
-	if s.request.Header.Get(name) != "" {
-		retry := *s.request // which other searches may share
-		retry.Header = retry.Header.Clone()
-		retry.Header.Del(name)
-		s.request = &retry
+func (s *search) dropHeader(name string) { s.setHeader(name, "") }
+
+// setHeader changes one for later tries.
+func (s *search) setHeader(name, value string) {
+	if s.request.Header.Get(name) == value {
+		return
 	}
+	retry := *s.request // which other searches may share
+	retry.Header = retry.Header.Clone()
+	if retry.Header.Del(name); value != "" {
+		retry.Header.Set(name, value)
+	}
+	s.request = &retry
 }
 
 // next returns an unsent connection to the next gateway that is worth asking, or nil.

@@ -2,6 +2,7 @@ package resume
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,6 +51,26 @@ func TestNothingIsRefusedHereOnceAGatewayHasRoom(t *testing.T) {
 		a.refuse(http.StatusTooManyRequests, "overloaded") // as for prompts that are too long for the room that it has
 		if flood(t, newPool(t, direct(a)), "key"); a.postCount() < 1000 {
 			t.Errorf("the gateway got %d requests", a.postCount())
+		}
+	})
+}
+
+func TestARequestWaitsForRoomAtOneGatewayOnly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var headers []string
+		full := func() func(*http.Request) *fake {
+			f := newFake()
+			f.refuse(http.StatusTooManyRequests, "overloaded")
+			return func(r *http.Request) *fake {
+				if r.Method == http.MethodPost {
+					headers = append(headers, r.Header.Get(NoQueueHeader))
+				}
+				return f
+			}
+		}
+		_, err := newPool(t, routes{"a": full(), "b": full()}).Open(t.Context(), Generation{Path: "/v1/completions", Header: http.Header{}, Body: []byte("{}")})
+		if classify(err) != refused || !slices.Equal(headers, []string{"", "1"}) {
+			t.Errorf("got %v after tries with %s of %q, want it on the second only", err, NoQueueHeader, headers)
 		}
 	})
 }
