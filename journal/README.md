@@ -68,6 +68,8 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [The cost of a byte](cost-of-a-byte.md)
 - [A stream that waits after a loss keeps its place in line](a-victims-place-in-line.md)
 - [Overload costs only the excess](overload-costs-the-excess.md)
+- [A burst waits](a-burst-waits.md)
+- [The need of each stage](need-of-each-stage.md)
 
 ## The directory
 
