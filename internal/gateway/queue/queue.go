@@ -19,7 +19,9 @@ import (
 
 const (
 	// MaxRequests and MaxPositions bound all lines together. One line may have what it leaves to the others.
-	MaxRequests, MaxPositions = 2048, 32 << 20
+	MaxRequests = 2048
+	// MaxPositions counts their prompts and their longest answers.
+	MaxPositions = 32 << 20
 	// callEvery is how often a request of each tier tries. So the cost of waiting does not grow with the queue.
 	callEvery = 20 * time.Millisecond
 	// calmTime with no refusal ends an overload.

@@ -82,7 +82,8 @@ func TestOnlyOtherKeysAndMuchSmallerRequestsPassALine(t *testing.T) {
 func TestOneKeyCannotFillTheQueue(t *testing.T) {
 	for positions, want := range map[int]int{1: MaxRequests / 2, MaxPositions / 100: 50} {
 		q := New(time.Second)
-		for q.Join(a, positions, errFull, 0) != nil {
+		for range MaxRequests {
+			q.Join(a, positions, errFull, 0)
 		}
 		if q.Len() != want || !q.Takes(b, positions, 0) {
 			t.Errorf("one key has %d places for requests of %d positions, want %d and room for another", q.Len(), positions, want)

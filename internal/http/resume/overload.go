@@ -19,7 +19,7 @@ const (
 	// RefusedHeader tells a gateway how many requests like this one were refused for it, up to [MaxRefused]. Its
 	// figures for scaling would miss them otherwise.
 	RefusedHeader = "Baton-Refused"
-	// NoQueueHeader, with any value, keeps a request from waiting for room. One that a gateway has refused has had its wait.
+	// NoQueueHeader keeps a request from waiting for room. One that a gateway has refused has had its wait.
 	NoQueueHeader = "Baton-No-Queue"
 	// MaxRefused bounds what one request can add to those figures.
 	MaxRefused = 1000
