@@ -63,6 +63,19 @@ func (e *engine) NewState(sampling model.Sampling) model.State {
 	return s
 }
 
+// ForkBlock implements [model.Forking].
+func (e *engine) ForkBlock() int { return native.PagePositions }
+
+// Fork implements [model.Forking].
+func (e *engine) Fork(source model.State, count int, sampling model.Sampling) (model.State, error) {
+	fork := e.NewState(sampling).(*state)
+	if err := fork.native.Share(source.(*state).native, count); err != nil {
+		fork.Close()
+		return nil, err
+	}
+	return fork, nil
+}
+
 // Run implements [model.Engine].
 func (e *engine) Run(batch []model.Step) error {
 	e.steps = e.steps[:0]

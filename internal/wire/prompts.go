@@ -1,6 +1,10 @@
 package wire
 
-import "time"
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/base/codec"
+)
 
 // Prompts come in PromptSizes sizes, by the time that they take. A prompt of size 0 takes up to
 // shortPrompt, and each later size sizeRatio times as long. The last has no bound.
@@ -20,3 +24,15 @@ func PromptSize(own time.Duration) (size int) {
 
 // MaxWait is how long a new prompt may have to wait for others.
 const MaxWait = 2100 * time.Millisecond
+
+// UseMemory is the time over which [Costs.Use] is averaged. A burst that is shorter may use the room kept for a loss.
+const UseMemory = 10 * time.Second
+
+// Share is from 0 to 1. It travels in 255 steps.
+type Share float64
+
+func (s *Share) fields(c *codec.Codec) {
+	steps := uint8(*s*255 + 0.5)
+	c.Byte(&steps)
+	*s = Share(steps) / 255
+}

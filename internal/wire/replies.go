@@ -102,6 +102,9 @@ type Costs struct {
 	Transfer time.Duration
 	// Leisure is how long the engine has lately run no step, for each position that it has computed.
 	Leisure time.Duration
+	// Use is the share of the engine that prompts and tokens above batch work take, if calls were full. It is
+	// averaged over [UseMemory], and has the prompts that wait.
+	Use Share
 	// The latest calls had RecentPositions and took RecentTime, on average.
 	RecentTime      time.Duration
 	RecentPositions int
@@ -134,6 +137,7 @@ func (m *Report) fields(c *codec.Codec) {
 	}
 	codec.List(c, &m.Unheard, (*codec.Codec).Uint64)
 	c.Count(&m.Working)
+	m.Use.fields(c)
 	m.CPU.fields(c)
 	batch := m.Batch != BatchLoad{}
 	c.Flags(&m.Draining, &m.Halting, &batch, &m.Lapsing)

@@ -19,6 +19,7 @@ type engine struct {
 	conn   *conn
 	stage  int
 	limits model.Limits
+	block  int  // see model.Forking
 	notes  bool // follow the outputs
 
 	neverSleeps bool
@@ -31,14 +32,15 @@ func load(c *conn, stage int, described description) (*engine, error) {
 		kind:  askLoad,
 		write: func(dst []byte) []byte { return appendInt(dst, stage) },
 		read: func(body []byte) error {
-			if len(body) == 8 { // the last two may be left out
-				body = slices.Concat(body, make([]byte, 8))
+			if len(body) == 8 || len(body) == 16 { // the later numbers may be left out
+				body = slices.Concat(body, make([]byte, 20-len(body)))
 			}
-			if err := wantSize(body, 16); err != nil {
+			if err := wantSize(body, 20); err != nil {
 				return err
 			}
 			number := func(i int) int { return int(littleEndian.Uint32(body[4*i:])) }
 			e.limits = model.Limits{Steps: number(0), Positions: number(1), Slice: number(2), Capacity: number(3)}
+			e.block = number(4)
 			return nil
 		},
 	})
@@ -52,9 +54,33 @@ func (e *engine) Limits() model.Limits { return e.limits }
 func (e *engine) Lifetime() context.Context { return e.conn.lifetime }
 
 func (e *engine) NewState(sampling model.Sampling) model.State {
+	return e.newState(askNewState, nil, sampling)
+}
+
+// ForkBlock implements [model.Forking].
+func (e *engine) ForkBlock() int { return e.block }
+
+// Fork implements [model.Forking].
+func (e *engine) Fork(source model.State, count int, sampling model.Sampling) (model.State, error) {
+	from, ok := source.(*state)
+	if !ok {
+		return nil, fmt.Errorf("a %T is not this model's state", source)
+	}
+	if from.err != nil {
+		return nil, from.err
+	}
+	s := e.newState(askFork, appendInt(from.appendID(nil), count), sampling)
+	if s.err != nil {
+		return nil, s.err
+	}
+	return s, nil
+}
+
+// newState makes a request whose body has a new state after some other bytes.
+func (e *engine) newState(kind byte, before []byte, sampling model.Sampling) *state {
 	s := &state{conn: e.conn, id: lastState.Add(1)}
-	s.err = e.conn.do(call{kind: askNewState, write: func(dst []byte) []byte {
-		dst = littleEndian.AppendUint64(dst, s.id)
+	s.err = e.conn.do(call{kind: kind, write: func(dst []byte) []byte {
+		dst = s.appendID(append(dst, before...))
 		dst = appendInt(dst, e.stage)
 		dst = littleEndian.AppendUint64(dst, math.Float64bits(sampling.Temperature))
 		dst = littleEndian.AppendUint64(dst, math.Float64bits(sampling.TopP))

@@ -24,7 +24,7 @@ const (
 	askVocabulary = 'V' // nothing; for each token, a u32 length and its bytes
 	askEncode     = 'T' // UTF-8 text; u32 tokens
 	askEncodeChat = 'M' // JSON list of chatMessage; u32 tokens
-	askLoad       = 'L' // u32 stage; u32 most steps, u32 most positions, and perhaps u32 least slice, u32 capacity
+	askLoad       = 'L' // u32 stage; u32 most steps, u32 most positions, and perhaps u32 least slice, u32 capacity, u32 fork block
 	askNewState   = 'N' // u64 state, u32 stage, f64 temperature, f64 top-p, u32 top-k, u64 seed, JSON fields if any; nothing
 	askRun        = 'R' // u32 stage, u32 steps, (u64 state, u32 position, count, prompt length) each, inputs; outputs, notes
 	askExport     = 'E' // u64 state, u32 from, u32 count; state bytes
@@ -40,6 +40,9 @@ const (
 	askParse         = 'P' // u64 parser, u32 tokens or none to flush; a record (token's index, kind, text) for each delta
 	askCloseParser   = 'F' // u64 parser; nothing
 )
+
+// askFork is only for an engine that has a fork block. Its body is a u64 source and a u32 count, and then that of askNewState.
+const askFork = 'B'
 
 // askShared wraps a run, an export or an import whose payloads are in shared memory. Only an engine
 // that has offered some gets it. Its body has, as u32, the size of the request's payload and the offset

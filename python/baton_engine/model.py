@@ -186,10 +186,20 @@ class Engine(ABC, Generic[StateT]):
     """One stage of a model, with its weights loaded."""
 
     limits: Limits = Limits()
+    fork_block: int = 0
+    """The positions that fork shares as a whole: a power of two up to 4096, or 0 if there is no fork."""
 
     @abstractmethod
     def new_state(self, sampling: Sampling) -> StateT:
         """Start a generation with no positions."""
+
+    def fork(self, source: StateT, count: int, sampling: Sampling) -> StateT:
+        """Start a generation with the first count positions of another, a multiple of fork_block.
+
+        The two must share the memory of those positions, since baton counts it once. Either may then
+        grow, fail or be closed, and none of that may affect the other.
+        """
+        raise EngineLostError("the engine has a fork_block, and no method fork")
 
     @abstractmethod
     def run(self, batch: Sequence[Step[StateT]]) -> None:

@@ -43,6 +43,7 @@ HEADER = struct.Struct("<cI")
 NUMBER = struct.Struct("<I")
 PAIR = struct.Struct("<II")
 NEW_STATE = struct.Struct("<QIddIQ")
+FORK = struct.Struct("<QI")
 STEP = struct.Struct("<QIII")
 EXPORT = struct.Struct("<QII")
 IMPORT = struct.Struct("<QI")
@@ -95,6 +96,7 @@ class Session:
             b"M": self.encode_chat,
             b"L": self.load,
             b"N": self.new_state,
+            b"B": self.fork,
             b"R": self.run,
             b"E": self.export,
             b"I": self.extend,
@@ -225,14 +227,20 @@ class Session:
         self.memory = self.memory or share_memory()
         limits = engine.limits
         reply = PAIR.pack(limits.steps, limits.positions)
-        if limits.slice or limits.capacity:  # an older baton takes only the first pair
+        if limits.slice or limits.capacity or engine.fork_block:  # an older baton takes only the first pair
             reply += PAIR.pack(limits.slice, limits.capacity)
+        if engine.fork_block:
+            reply += NUMBER.pack(engine.fork_block)
         return reply
 
     def new_state(self, body: memoryview) -> None:
-        state, stage, temperature, top_p, top_k, seed = NEW_STATE.unpack_from(body)
-        fields = json.loads(bytes(body[NEW_STATE.size :]) or "{}")
-        self.states[state] = self.engines[stage].new_state(Sampling(temperature, top_p, top_k, seed, fields))
+        state, stage, sampling = unpack_new_state(body)
+        self.states[state] = self.engines[stage].new_state(sampling)
+
+    def fork(self, body: memoryview) -> None:
+        source, count = FORK.unpack_from(body)
+        state, stage, sampling = unpack_new_state(body[FORK.size :])
+        self.states[state] = self.engines[stage].fork(self.states[source], count, sampling)
 
     def run(self, body: memoryview, shared: Payloads | None = None) -> Buffer:
         stage, steps = PAIR.unpack_from(body)
@@ -290,6 +298,13 @@ class Session:
     def close_state(self, body: memoryview) -> None:
         (state,) = ID.unpack(body)
         self.states.pop(state).close()
+
+
+def unpack_new_state(body: memoryview) -> tuple[int, int, Sampling]:
+    """Return a state's number, its stage and its sampling."""
+    state, stage, temperature, top_p, top_k, seed = NEW_STATE.unpack_from(body)
+    fields = json.loads(bytes(body[NEW_STATE.size :]) or "{}")
+    return state, stage, Sampling(temperature, top_p, top_k, seed, fields)
 
 
 def place_in(batch: Sequence[Step[Any]], lent: Sequence[Step[Any]], index: int) -> int:

@@ -46,6 +46,8 @@ void bg_set_threads(bg_stage *stage, int threads);
 void bg_free_stage(bg_stage *stage);
 
 bg_result bg_new_state(bg_stage *stage, const char *options, bg_state **state);
+// It gives a new state the first positions of another, in whole pages, whose memory they then share.
+bg_result bg_share(bg_state *state, const bg_state *source, int count);
 bg_result bg_export(bg_state *state, uint8_t *dst, size_t stride, int from, int count);
 bg_result bg_import(bg_state *state, const uint8_t *src, size_t stride, int count);
 void bg_truncate(bg_state *state, int length);
@@ -53,6 +55,7 @@ void bg_free_state(bg_state *state);
 
 #define BG_MAX_STEPS 128
 #define BG_MAX_POSITIONS 256
+#define BG_PAGE_POSITIONS 32
 
 typedef struct {
     uint32_t token;

@@ -16,6 +16,9 @@ const (
 	MaxPositions = C.BG_MAX_POSITIONS
 )
 
+// PagePositions is how many positions states share as a whole.
+const PagePositions = C.BG_PAGE_POSITIONS
+
 // Kernels chooses an instruction set. All give the same bits.
 type Kernels C.bg_kernels
 
@@ -97,6 +100,11 @@ func (s *Stage) NewState(options *Options) (*State, error) {
 		return nil, err
 	}
 	return &State{made}, nil
+}
+
+// Share gives a new state the first count positions of another, in whole pages. Neither may be truncated below them.
+func (s *State) Share(source *State, count int) error {
+	return check(C.bg_share(s.c, source.c, C.int(count)))
 }
 
 // Export gives each position an equal share of dst, and fills what it does not need with zeros.

@@ -99,7 +99,7 @@ func (f *Fleet) AdmitsBehind(ahead *wire.Room, h *Holder, request *Request, now 
 	for size, positions := range ahead.Positions {
 		chargePrompts(h, size, timeFor(h, int(positions)))
 	}
-	stage.used, stage.added = stage.used.plus(amount{ahead.StageBytes, float64(ahead.StageGenerations)}), 0
+	stage.used, stage.added = stage.used.plus(amount{bytes: ahead.StageBytes, generations: float64(ahead.StageGenerations)}), 0
 	if full := f.admits(h, request, min(request.ToCompute(h), request.Left(h)), now); full != nil {
 		return f.refusal(h.Stage, full)
 	}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -11,8 +12,8 @@ import (
 
 // This file has one rule: all that a stage accepts must fit what would be left after its largest loss.
 //
-// Streams stop without memory, so it is always kept. Without the engines' time they only slow down, and they
-// go before prompts. So time is kept only for tokens, and only for a zone: see journal/room-for-a-loss.md.
+// Streams stop without memory, so it is always kept. Without the engines' time they only slow down, and new
+// requests are refused. So time is kept only for a zone, and batch work may use it: see journal/room-for-a-loss.md.
 
 const (
 	// recountEvery bounds the cost of totals, which go through every holder. Requests are added as they come.
@@ -25,6 +26,7 @@ const (
 var (
 	memoryRoomLimit  = &limit{cause: "lacks the memory for this request, beside the room kept for a loss", lasts: time.Second}
 	tokenRoomLimit   = &limit{cause: "runs all the generations that it can, beside the room kept for a loss", lasts: time.Second}
+	timeRoomLimit    = &limit{cause: "computes all the prompts that it can, beside the room kept for a loss", lasts: time.Second}
 	unconfirmedLimit = &limit{cause: "may have given its last memory to other gateways", lasts: recountEvery, guessed: true}
 	noHeirLimit      = &limit{cause: "lacks a peer with the memory to take this request over", lasts: time.Second}
 )
@@ -59,22 +61,23 @@ func (s scope) domainOf(h *Holder) domain {
 type amount struct {
 	bytes       int64
 	generations float64
+	engines     float64 // see wire.Costs.Use
 }
 
 func (a amount) plus(b amount) amount {
-	return amount{a.bytes + b.bytes, a.generations + b.generations}
+	return amount{a.bytes + b.bytes, a.generations + b.generations, a.engines + b.engines}
 }
 
 func (a amount) minus(b amount) amount {
-	return amount{a.bytes - b.bytes, a.generations - b.generations}
+	return amount{a.bytes - b.bytes, a.generations - b.generations, a.engines - b.engines}
 }
 
 func (a amount) atLeast(b amount) amount {
-	return amount{max(a.bytes, b.bytes), max(a.generations, b.generations)}
+	return amount{max(a.bytes, b.bytes), max(a.generations, b.generations), max(a.engines, b.engines)}
 }
 
 func (a amount) atMost(b amount) amount {
-	return amount{min(a.bytes, b.bytes), min(a.generations, b.generations)}
+	return amount{min(a.bytes, b.bytes), min(a.generations, b.generations), min(a.engines, b.engines)}
 }
 
 // leaders is the highest of some values, and the highest outside that one's domain.
@@ -167,16 +170,29 @@ func roomBeside(h *Holder, used int64) int64 {
 	return h.Report.Memory - used
 }
 
-// sharers is how many engines share each core of a holder's machine, and at least 1.
+// sharers is how many engines share each core of a holder's machine, and at least 1. One that waits for a device needs little of it.
 func (f *Fleet) sharers(h *Holder) float64 {
 	if h.Report.Cores == 0 || !f.machines {
 		return 1
 	}
-	return max(float64(len(h.Neighbours())+h.Unlisted)/float64(h.Report.Cores), 1)
+	engines := float64(len(h.Neighbours()) + h.Unlisted)
+	if cpu := &h.Report.CPU; h.Report.Pace > 0 && cpu.Used > 0 {
+		engines *= float64(cpu.EnginePercent) / 100
+	}
+	return max(engines/float64(h.Report.Cores), 1)
+}
+
+// engineUse is a holder's wire.Costs.Use, as a share of what it could do if its neighbours were as busy.
+func (f *Fleet) engineUse(h *Holder, use float64) float64 {
+	crowding := f.sharers(h)
+	if cpu := &h.Report.CPU; cpu.Used > 0 { // its calls' times have the present waits for a core in them
+		crowding = max(crowding*cpu.Used/(cpu.Used+cpu.Waited), 1)
+	}
+	return min(use*crowding, 1) * speed(h)
 }
 
 func (f *Fleet) capacityOf(h *Holder) amount {
-	return amount{h.Report.Memory, float64(f.MaxLive(h)) / f.sharers(h)}
+	return amount{h.Report.Memory, float64(f.MaxLive(h)) / f.sharers(h), speed(h)}
 }
 
 // Changed is for when a holder's verdict has. The next request then sees fresh totals.
@@ -211,7 +227,8 @@ func (f *Fleet) count(column, staying []*Holder, before survivors, now clock.Tim
 	}
 	for _, h := range column {
 		if h.Verdict <= health.Broken {
-			room.used = room.used.plus(amount{f.claimed(h), float64(Live(h))})
+			use := float64(h.Report.Use) * math.Exp(-float64(max(now-h.HeardAt, 0))/float64(wire.UseMemory)) // an idle holder does not report
+			room.used = room.used.plus(amount{f.claimed(h), float64(Live(h)), f.engineUse(h, use)})
 		}
 	}
 	room.domains = len(byDomain)
@@ -219,7 +236,7 @@ func (f *Fleet) count(column, staying []*Holder, before survivors, now clock.Tim
 	case room.domains < 2: // nothing would be left, so refusals would protect nobody
 		lost = amount{}
 	case room.scope != oneZone:
-		lost.generations = 0
+		lost.generations, lost.engines = 0, 0
 	}
 	room.usable = room.capacity.minus(lost)
 	room.left = survivors{amount: room.usable, lostHolders: float64(len(staying)) * float64(lost.bytes) / float64(max(room.capacity.bytes, 1)), seenAt: now}
@@ -282,6 +299,8 @@ func (f *Fleet) keepsHeadroom(h *Holder, request *Request) *limit {
 		return noHeirLimit
 	case room.usable.generations < room.capacity.generations && room.used.generations >= room.usable.generations*(1+request.Leeway/2):
 		return tokenRoomLimit
+	case room.scope == oneZone && room.used.engines >= room.usable.engines*(1+request.Leeway/2) && room.usable.engines < room.capacity.engines:
+		return timeRoomLimit
 	case room.added > 0 && bytes+(room.added+bytes)*int64(f.Gateways()-1) > unused:
 		return unconfirmedLimit
 	}
@@ -316,7 +335,8 @@ func (f *Fleet) ChargeRequest(h *Holder, request *Request, positions int) {
 		return
 	}
 	room, bytes := &f.headroom[h.Stage], f.claim(h, request)
-	room.used, room.added = room.used.plus(amount{bytes, 1}), room.added+bytes
+	use := float64(min(RebuildTime(h, positions), wire.MaxWait)) / float64(wire.UseMemory)
+	room.used, room.added = room.used.plus(amount{bytes, 1, f.engineUse(h, use)}), room.added+bytes
 	Charge(h, f.Bytes(h, request), positions)
 	f.ChargeGrowth(h, request)
 }

@@ -53,7 +53,7 @@ func (f *Fleet) learnCosts(stage int, measured []*Holder) {
 		c.token += part * f.sharers(h) * r.Position.Seconds()
 		c.generation += part / float64(f.MaxLive(h))
 		c.memory += part * float64(r.Memory)
-		used = used.plus(amount{f.claimed(h) - r.Results + pinned(h), float64(Live(h))})
+		used = used.plus(amount{bytes: f.claimed(h) - r.Results + pinned(h), generations: float64(Live(h))})
 		c.latency += part * (f.spec.StepDelay + r.Call).Seconds()
 	}
 	if used.generations > 0 {

@@ -61,8 +61,8 @@ func (s *scheduler) Report(fresh bool, now clock.Time) wire.Report {
 	return wire.Report{
 		Costs: wire.Costs{
 			Call: run.call(), Position: run.position(), Bulk: s.sizes.bulk, Pace: s.sizes.pace, Export: s.export.call(),
-			Transfer:   max(s.export.position(), s.load.position()),
-			Leisure:    s.leisure.perPosition(),
+			Transfer: max(s.export.position(), s.load.position()),
+			Leisure:  s.leisure.perPosition(), Use: wire.Share(s.useAt(now)),
 			RecentTime: time.Duration(run.recent.time), RecentPositions: int(math.Ceil(run.recent.positions)),
 			LatestTime: time.Duration(run.latest().time), LatestPositions: int(run.latest().positions),
 		},

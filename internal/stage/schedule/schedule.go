@@ -62,6 +62,7 @@ type scheduler struct {
 	sizes             sizes
 	stretch           stretch
 	leisure           leisure
+	use               use
 	backlog           backlog
 	lag               pace.Standing
 }
@@ -69,10 +70,10 @@ type scheduler struct {
 // job is what the scheduler has put into the holder's job. It never has both transfers and steps, so
 // that the cost of each can be learned.
 type job struct {
-	tokens, rebuilds, background bool
-	batch, joined                bool // it has only batch work, or had room for some
-	promptPositions              int
-	lane                         pace.Lane // of a background job
+	tokens, rebuilds, background    bool
+	batch, joined                   bool // it has only batch work, or had room for some
+	tokenPositions, promptPositions int
+	lane                            pace.Lane // of a background job
 
 	transfers, transferred int
 	unsent                 int // positions of those that go out later, in pieces
@@ -234,6 +235,7 @@ func (s *scheduler) fillTokens(now clock.Time) {
 		return
 	}
 	s.job.tokens = true
+	_, s.job.tokenPositions = s.holder.Job().Size()
 	// Waiting for a repair is no sign of overload. With no sample then, the one token after it would set the lag.
 	if s.rebuilds.Len() > 0 {
 		queuedAt = now
@@ -331,6 +333,7 @@ func (s *scheduler) Finished(took time.Duration, failed bool, now clock.Time) {
 	// A call that fails at once says nothing of the cost.
 	if _, positions := s.holder.Job().Size(); positions > 0 && !failed {
 		s.run.add(took, positions)
+		s.countUse(&done, positions, took, now)
 		if !done.batch {
 			s.leisure.add(took, positions, now)
 		}

@@ -7,7 +7,7 @@ import torch
 from torch import Tensor, nn
 from transformers import AttentionInterface
 
-from .cache import BLOCK, Cache
+from .cache import BLOCK, Cache, Joiner
 
 TILE = 4
 """The positions that attend together in an exact model. More speeds up prompts, and slows decoding."""
@@ -21,21 +21,21 @@ class Window:
     or not.
     """
 
-    def __init__(self, cache: Cache, count: int, group: int, exact: bool) -> None:
+    def __init__(self, cache: Cache, count: int, group: int, exact: bool, joiner: Joiner) -> None:
         """The positions are the cache's last. A group is the query heads that share a head of keys."""
-        self.entries = cache.entries
+        self.cache, self.joiner = cache, joiner
         self.start, self.count = cache.length - count, count
         self.tile = TILE if exact else count
         self.before, self.after = (self.start % TILE, -cache.length % TILE) if exact else (0, 0)
         end = cache.length + self.after
         self.ends = range(self.start - self.before + self.tile, end + 1, self.tile)
-        mask = self.entries.new_full((self.tile, end), -math.inf).triu(end - self.tile + 1).repeat(group, 1)
+        mask = cache.entries.new_full((self.tile, end), -math.inf).triu(end - self.tile + 1).repeat(group, 1)
         self.masks = [mask[:, -each:] for each in self.ends]
 
     def attend(self, slot: int, queries: Tensor, added: Tensor, scale: float) -> Tensor:
         """Store a layer's new keys and values. Queries and the result are by position and head."""
-        entries = self.entries[slot]
-        entries.narrow(2, self.start, self.count).copy_(added)
+        self.cache.entries[slot].narrow(2, self.start - self.cache.shared, self.count).copy_(added)
+        entries = self.joiner.join(self.cache, slot)
         keys, values = entries[:1], entries[1:]
         _, heads, width = queries.shape
         padded = torch.constant_pad_nd(queries, (0, 0, 0, 0, self.before, self.after))

@@ -11,7 +11,7 @@ from transformers import AutoModelForCausalLM
 from baton_engine import Engine, Limits, Sampling, Step, StepError
 
 from .attention import Rotations, Window
-from .cache import Cache, Layout
+from .cache import PAGE, Cache, Joiner, Layout
 from .linear import for_cpu
 from .rounding import give_up_threads, on_one_thread
 from .sampling import logprobs, sample
@@ -32,6 +32,7 @@ class Stage(Engine[Cache]):
     """The first stage also has the embedding, and the last the head."""
 
     limits = Limits(positions=512)  # a longer call would hold up the generations that decode
+    fork_block = PAGE
 
     def __init__(self, model: "Llama", stage: int) -> None:
         self.model = model
@@ -71,7 +72,7 @@ class Stage(Engine[Cache]):
             cache.append(torch.zeros(start + count - cache.length, dtype=torch.int32))
             cache.entries.copy_(torch.randn(cache.entries.shape, generator=random))
             x = torch.randn(1, count, config.hidden_size, generator=random).to(self.model.dtype)
-            windows = [Window(cache, count, self.group, exact=True)]
+            windows = [Window(cache, count, self.group, exact=True, joiner=Joiner([cache]))]
             rotation = rotations.at(range(start, start + count))
             outputs.append(self.layers[0](x, position_embeddings=rotation, windows=windows, slot=0))
         return torch.cat(outputs, 1)
@@ -92,6 +93,9 @@ class Stage(Engine[Cache]):
 
     def new_state(self, sampling: Sampling) -> Cache:
         return Cache(sampling, self.model.state, self.device)
+
+    def fork(self, source: Cache, count: int, sampling: Sampling) -> Cache:
+        return source.fork(count, sampling)
 
     @torch.inference_mode()
     def run(self, batch: Sequence[Step[Cache]]) -> None:
@@ -115,7 +119,8 @@ class Stage(Engine[Cache]):
             step.state.append(own)
 
         x = x.unsqueeze(0)
-        windows = [Window(step.state, step.count, self.group, self.model.options.exact) for step in steps]
+        joiner, exact = Joiner(step.state for step in steps), self.model.options.exact
+        windows = [Window(step.state, step.count, self.group, exact, joiner) for step in steps]
         rotation = self.rotations.at([position for _, position in places_of(steps)])
         for slot, layer in enumerate(self.layers):
             x = layer(x, position_embeddings=rotation, windows=windows, slot=slot)

@@ -28,8 +28,16 @@ PageLayout::PageLayout(std::vector<LayerShape> shapes) : layers(std::move(shapes
 
 void Cache::resize(int positions) {
     const size_t pages = padded(positions) / page_positions, bytes = layout.offsets.back() * sizeof(Half);
-    for (; held.size() > pages; held.pop_back()) operator delete(held.back(), line);
-    while (held.size() < pages) held.push_back(static_cast<Half *>(memset(operator new(bytes, line), 0, bytes)));
+    for (; held.size() > pages; held.pop_back()) owned.pop_back();
+    while (held.size() < pages) {
+        std::shared_ptr<Half> page(static_cast<Half *>(memset(operator new(bytes, line), 0, bytes)), [](Half *p) { operator delete(p, line); });
+        owned.push_back(page), held.push_back(page.get());
+    }
+}
+
+void Cache::share(const Cache &source, int pages) {
+    owned.assign(source.owned.begin(), source.owned.begin() + pages);
+    held.assign(source.held.begin(), source.held.begin() + pages);
 }
 
 Half *Cache::key(int layer, int head, int position) const {

@@ -1,9 +1,10 @@
 // Cache is one generation's keys and values at one stage.
 //
 // llama.cpp's own cache is a fixed pool for 256 sequences, in which a position's place changes the
-// order of attention's sums. This one is in the order of the positions, and grows by pages.
+// order of attention's sums. This one is in the order of the positions, and grows by pages. Full pages may be shared.
 #pragma once
 #include <cstdint>
+#include <memory>
 #include <vector>
 
 #include "kernels.h"
@@ -31,10 +32,11 @@ class Cache {
 public:
     explicit Cache(const PageLayout &layout) : layout(layout) {}
     Cache(const Cache &) = delete;
-    ~Cache() { resize(0); }
 
     // resize makes room for some positions, and frees the pages beyond them.
     void resize(int positions);
+    // share gives an empty cache the first pages of another. Neither may write to them any more.
+    void share(const Cache &source, int pages);
     Half *const *pages() const { return held.data(); }
 
     // Each takes all the heads of a layer.
@@ -52,5 +54,6 @@ private:
     void each_head(size_t stride, int from, int count, Pool &pool, const F &f) const;
 
     const PageLayout &layout;
-    std::vector<Half *> held;
+    std::vector<std::shared_ptr<Half>> owned;
+    std::vector<Half *> held;  // the same pages, as the kernels take them
 };

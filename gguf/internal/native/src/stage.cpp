@@ -130,6 +130,16 @@ bg_result bg_new_state(bg_stage *stage, const char *options, bg_state **state) {
     return guarded([&] { *state = new bg_state(*stage, options); });
 }
 
+static_assert(BG_PAGE_POSITIONS == page_positions);
+
+bg_result bg_share(bg_state *state, const bg_state *source, int count) {
+    return guarded([&] {
+        require(state->tokens.empty() && count >= 0 && count <= int(source->tokens.size()) && count % page_positions == 0, "a fork must have whole pages of its source");
+        state->cache.share(source->cache, count / page_positions);
+        state->tokens.assign(source->tokens.begin(), source->tokens.begin() + count);
+    });
+}
+
 bg_result bg_export(bg_state *state, uint8_t *dst, size_t stride, int from, int count) {
     return guarded([&] {
         const size_t used = token_bytes + state->stage.graph.layout.export_offsets.back();
