@@ -26,7 +26,7 @@ func PromptSize(own time.Duration) (size int) {
 const MaxWait = 2100 * time.Millisecond
 
 // UseMemory is the time over which [Costs.Use] is averaged. A burst that is shorter may use the room kept for a loss.
-const UseMemory = 10 * time.Second
+const UseMemory = 20 * time.Second
 
 // Share is from 0 to 1. It travels in 255 steps.
 type Share float64

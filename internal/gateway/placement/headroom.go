@@ -183,7 +183,8 @@ func (f *Fleet) sharers(h *Holder) float64 {
 }
 
 // engineUse is a holder's wire.Costs.Use, as a share of what it could do if its neighbours were as busy.
-func (f *Fleet) engineUse(h *Holder, use float64) float64 {
+func (f *Fleet) engineUse(h *Holder, now clock.Time) float64 {
+	use := float64(h.Report.Use) * math.Exp(-float64(max(now-h.HeardAt, 0))/float64(wire.UseMemory)) // an idle holder does not report
 	crowding := f.sharers(h)
 	if cpu := &h.Report.CPU; cpu.Used > 0 { // its calls' times have the present waits for a core in them
 		crowding = max(crowding*cpu.Used/(cpu.Used+cpu.Waited), 1)
@@ -227,8 +228,7 @@ func (f *Fleet) count(column, staying []*Holder, before survivors, now clock.Tim
 	}
 	for _, h := range column {
 		if h.Verdict <= health.Broken {
-			use := float64(h.Report.Use) * math.Exp(-float64(max(now-h.HeardAt, 0))/float64(wire.UseMemory)) // an idle holder does not report
-			room.used = room.used.plus(amount{f.claimed(h), float64(Live(h)), f.engineUse(h, use)})
+			room.used = room.used.plus(amount{f.claimed(h), float64(Live(h)), f.engineUse(h, now)})
 		}
 	}
 	room.domains = len(byDomain)
@@ -335,8 +335,7 @@ func (f *Fleet) ChargeRequest(h *Holder, request *Request, positions int) {
 		return
 	}
 	room, bytes := &f.headroom[h.Stage], f.claim(h, request)
-	use := float64(min(RebuildTime(h, positions), wire.MaxWait)) / float64(wire.UseMemory)
-	room.used, room.added = room.used.plus(amount{bytes, 1, f.engineUse(h, use)}), room.added+bytes
+	room.used, room.added = room.used.plus(amount{bytes: bytes, generations: 1}), room.added+bytes
 	Charge(h, f.Bytes(h, request), positions)
 	f.ChargeGrowth(h, request)
 }

@@ -150,7 +150,7 @@ func (s *scheduler) resize() {
 	z.bytes = max(z.bytes, least*s.stepBytes)
 	z.positions = max(z.bytes/s.stepBytes, 1)
 	bulkLimit := min(s.limits.Positions, z.positions)
-	z.slice = min(run.positionsIn(max(sliceTime, run.call()/4, min(run.call(), maxSliceTime))), bulkLimit)
+	z.slice = min(run.positionsIn(sliceTimeFor(run.call())), bulkLimit)
 	z.bulkSlice = min(run.positionsIn(max(sliceTime, run.call(), min(bulkShare*run.call(), maxBulkTime))), bulkLimit)
 	z.slice, z.bulkSlice = max(z.slice, least), max(z.bulkSlice, least)
 	z.mixed = call >= sliceTime
@@ -173,6 +173,11 @@ func (s *scheduler) resize() {
 		z.pace = s.promptPace()
 	}
 	s.shareCosts()
+}
+
+// sliceTimeFor is what a slice may add to a call with some fixed cost.
+func sliceTimeFor(call time.Duration) time.Duration {
+	return max(sliceTime, call/4, min(call, maxSliceTime))
 }
 
 func (s *scheduler) shareCosts() {

@@ -169,8 +169,10 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 		s.fillBackground(&s.job)
 	case s.holder.LiveAboveBatch() <= s.prompts.Len(): // no token would be held up
 		s.fill(&s.prompts, holder.Prompt, s.sizes.bulkSlice)
+		s.topUpWithBatch(0, now)
 	default:
 		s.fill(&s.prompts, holder.Prompt, s.sizes.slice)
+		s.topUpWithBatch(0, now)
 	}
 	if steps, positions := s.holder.Job().Size(); steps > 0 {
 		return s.run.most(positions)
@@ -245,9 +247,7 @@ func (s *scheduler) fillTokens(now clock.Time) {
 		_, tokens := s.holder.Job().Size()
 		s.fill(&s.rebuilds, holder.Rebuild, min(tokens+s.sizes.bulkSlice, s.limits.Positions))
 		s.fill(&s.prompts, holder.Prompt, min(tokens+s.sizes.slice, s.limits.Positions))
-		if _, positions := s.holder.Job().Size(); !s.job.rebuilds && s.batch.readyAt() <= now {
-			s.joinBatch(tokens + s.batchSlice() - positions)
-		}
+		s.topUpWithBatch(tokens, now)
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 	// batchShare is the least of the engine's time that batch work gets, as one part in this many. A step that
 	// waited for ever between two stages would hold up its own preemption, and any drain of the first.
 	batchShare = 16
-	// A slice doubles a call that has a fixed cost. So beside higher tiers, batch prompts get one part in joinedShare of it.
+	// A slice may double a call that has a fixed cost. Beside higher tiers, batch prompts add one part in joinedShare of that.
 	joinedShare = 4
 	// repairLull is how long batch work stands aside after a higher tier's rebuild. Each of a repair's round trips would wait for a call of it.
 	repairLull = 250 * time.Millisecond
@@ -99,7 +99,14 @@ func (s *scheduler) batchSlice() int {
 	if s.holder.LiveAboveBatch() == 0 {
 		return s.sizes.slice
 	}
-	return max(s.sizes.slice/joinedShare, 1)
+	return max(s.sizes.slice/joinedShare, min(s.run.positionsIn(sliceTimeFor(s.run.call())/joinedShare), s.sizes.slice), 1)
+}
+
+// topUpWithBatch gives batch work what the higher tiers have left of a call that has some of their tokens, or none.
+func (s *scheduler) topUpWithBatch(tokens int, now clock.Time) {
+	if steps, positions := s.holder.Job().Size(); s.sizes.mixed && steps > 0 && !s.job.rebuilds && s.batch.readyAt() <= now {
+		s.joinBatch(tokens + s.batchSlice() - positions)
+	}
 }
 
 // joinBatch adds batch tokens to a call whose fixed cost is paid anyway, and up to some positions of prompts.

@@ -39,6 +39,5 @@ func (s *scheduler) useAt(now clock.Time) float64 {
 	if s.run.knowsSlope() {
 		pace = min(float64(s.backlog.steadyBulk), cmp.Or(s.use.fullPace, pace))
 	}
-	waiting := min(float64(s.backlog.positions)*pace, float64(wire.MaxWait))
-	return min((s.use.recent(now)*pace+waiting)/float64(wire.UseMemory), 1)
+	return min(s.use.recent(now)*pace/float64(wire.UseMemory), 1)
 }
