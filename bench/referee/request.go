@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -46,6 +47,7 @@ type request struct {
 	accepted    bool
 	tokens      []uint16
 	arrivals    []time.Duration
+	id          string        // of the completion
 	cursor      string        // the latest event id
 	cuts        []cut         // accepted streams that stopped with no ending
 	refusal     int           // HTTP status; 0 if no gateway answered
@@ -220,6 +222,7 @@ func (req *request) take(data []byte, now time.Duration) {
 		return
 	}
 	var event struct {
+		ID      string
 		Error   *struct{ Message string }
 		Choices []struct {
 			Text     string
@@ -234,6 +237,7 @@ func (req *request) take(data []byte, now time.Duration) {
 		req.ended = now
 		req.end(failed, "%s", event.Error.Message)
 	}
+	req.id = cmp.Or(req.id, event.ID)
 	seen := len(req.tokens)
 	for _, choice := range event.Choices {
 		text := oracle.Spell(choice.TokenIDs)

@@ -75,6 +75,7 @@ type gateway struct {
 	told, toldAt   time.Time // the last beat's time, and when it came
 	addedAt        time.Duration
 	counts         *Counts
+	untold         untold
 	othersAnswered time.Duration // how long some gateway that may have its model has been answering, with no break
 	others         int           // generations that it ran for other clients at the last beat
 	quiet          time.Duration // since the last beat

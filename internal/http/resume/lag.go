@@ -56,6 +56,8 @@ func (w *watch) shed(g *gateway) {
 			c.shed = true
 			w.moving.Add(1)
 			c.hangUp(errLagging)
+			g.counts.Lagging++
+			g.untold.lagging++
 		}
 	}
 }

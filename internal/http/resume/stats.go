@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 )
 
 // GatewayStats are a gateway's figures, as one pool sees them.
@@ -21,6 +22,8 @@ type GatewayStats struct {
 type Counts struct {
 	// Accepted counts new streams, and Resumed those taken on after a loss.
 	Accepted, Resumed uint64
+	// Silent and Lagging count the requests that the pool took from the gateway, for those reasons.
+	Silent, Lagging uint64
 	// Displaced counts the requests that went elsewhere because their own gateway, this one, was too busy.
 	Displaced uint64
 	// Streams end where they were last served. Lost ones found no gateway to go on at.
@@ -49,6 +52,21 @@ func (w *watch) count(counter *uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	*counter++
+}
+
+// untold counts the requests that were taken from a gateway since the log last said so.
+type untold struct {
+	silent, lagging int
+	dueAt           time.Duration
+}
+
+// tellCuts logs at most a line a second for each gateway. The log must not hold the watch up.
+func (w *watch) tellCuts(g *gateway) {
+	if u := g.untold; u.silent+u.lagging > 0 && w.clock >= u.dueAt {
+		g.untold = untold{dueAt: w.clock + time.Second}
+		go w.config.Logger.Warn("took requests from a gateway", "gateway", g.String(),
+			"for_silence", u.silent, "for_lag", u.lagging, "last_pulse", g.quiet, "lag", g.lag.Round(time.Millisecond))
+	}
 }
 
 // ending returns the counter for a stream that ended with err.

@@ -105,9 +105,12 @@ func (w *watch) look() {
 			if cause := w.verdict(c); cause != nil && c.ctx.Err() == nil {
 				g.carrier.retire()
 				c.hangUp(cause)
+				g.counts.Silent++
+				g.untold.silent++
 			}
 		}
 		w.shed(g)
+		w.tellCuts(g)
 	}
 	w.gateways = slices.DeleteFunc(w.gateways, func(g *gateway) bool {
 		done := g.retired && len(g.connections) == 0

@@ -36,6 +36,9 @@ func (s scrape) proxied(g proxy.GatewayStats) {
 	s.add("proxy_requests", "The proxy's requests that are open at the gateway.", float64(g.Requests))
 	s.add("proxy_accepted_total", "New requests that the gateway accepted.", float64(g.Accepted))
 	s.add("proxy_resumed_total", "Requests that the gateway took on after they had lost theirs.", float64(g.Resumed))
+	s.split("proxy_cut_total", "Requests that the proxy took from the gateway, to resume them at another.", "cause", map[string]uint64{
+		"silent": g.Silent, "lagging": g.Lagging,
+	})
 	s.add("proxy_displaced_total", "Requests sent elsewhere because their conversation's gateway was too busy.", float64(g.Displaced))
 	s.split("proxy_ended_total", "Requests that ended, by their last gateway. A lost one found none to resume at.", "outcome", map[string]uint64{
 		"completed": g.Completed, "cancelled": g.Cancelled, "failed": g.Failed, "lost": g.Lost,
