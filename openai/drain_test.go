@@ -87,7 +87,7 @@ func TestLoneGatewayFinishesResumableStreams(t *testing.T) {
 
 // withoutTime cuts the time out of a pulse's line, if that is the present.
 func withoutTime(line string) string {
-	line = regexp.MustCompile(`^ +|,"lag":\d+`).ReplaceAllString(line, "") // which a busy machine may add
+	line = regexp.MustCompile(`,"lag":\d+`).ReplaceAllString(line, "") // which a busy machine may add
 	for now, ago := time.Now().Unix(), int64(0); ago < 60; ago++ {
 		if before, after, found := strings.Cut(line, fmt.Sprint(`,"time":`, now-ago)); found {
 			return before + after
@@ -121,7 +121,7 @@ func TestPulseIsSilentWhileTheGatewayIsStuck(t *testing.T) {
 	readings <- baton.Pulse{Live: 7}
 	_ = conn.SetReadDeadline(time.Now().Add(10 * pulseInterval))
 	want := `{"ready":false,"serving":false,"draining":false,"live":7,"model":"fake","version":"` + f.gateway.ModelVersion() + `"}`
-	if body, _ := io.ReadAll(f.answer(conn).Body); !regexp.MustCompile("^" + regexp.QuoteMeta(want) + "\n {1,3}$").MatchString(withoutTime(string(body))) { // spaces say that its process runs
+	if body, _ := io.ReadAll(f.answer(conn).Body); withoutTime(string(body)) != want+"\n" {
 		t.Errorf("one reading gave %q", body)
 	}
 }

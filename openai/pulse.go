@@ -15,7 +15,6 @@ import (
 
 const (
 	pulseInterval = 50 * time.Millisecond
-	maxSpaces     = 3
 	// processHeader tells a proxy which of its addresses lead to the same gateway.
 	processHeader = "Baton-Process"
 	// protocolHeader tells it which gateways can take over each other's state.
@@ -71,7 +70,7 @@ func (p *pulses) serve(w http.ResponseWriter, r *http.Request, answered func()) 
 	ticker := time.NewTicker(pulseInterval)
 	defer ticker.Stop()
 	for first := true; r.Method != http.MethodHead; first = false {
-		if _, err := w.Write(p.awaitLine(w, ticker.C, first)); err != nil || http.NewResponseController(w).Flush() != nil {
+		if _, err := w.Write(p.latest()); err != nil || http.NewResponseController(w).Flush() != nil {
 			break
 		}
 		if first {
@@ -86,23 +85,6 @@ func (p *pulses) serve(w http.ResponseWriter, r *http.Request, answered func()) 
 		}
 	}
 	return nil
-}
-
-// awaitLine sends a space at each of the first few ticks that a reading waits. One long turn of the lock stops
-// tokens too, and a proxy would soon take that for the loss of the machine. A stuck gateway still sends no line.
-func (p *pulses) awaitLine(w http.ResponseWriter, ticks <-chan time.Time, first bool) []byte {
-	line := make(chan []byte, 1)
-	go func() { line <- p.latest() }()
-	for spaces := 0; spaces < maxSpaces && !first; spaces++ {
-		select {
-		case l := <-line:
-			return l
-		case <-ticks:
-			_, _ = w.Write([]byte{' '}) // a failure shows with the line
-			_ = http.NewResponseController(w).Flush()
-		}
-	}
-	return <-line
 }
 
 // latest returns the line to send. Listeners share readings, so that the gateway's lock is taken

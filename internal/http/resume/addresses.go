@@ -61,7 +61,7 @@ func (t target) directAddress(ip string) (address netip.AddrPort) {
 
 // newClient returns a client that reaches the target at ip, or wherever its URL says if ip is "".
 // The URL's name stays in the Host header and in the check of a certificate.
-func (t target) newClient(ip string) *http.Client {
+func (t target) newClient(ip string, m *machine) *http.Client {
 	dialer := net.Dialer{KeepAlive: -1} // the watch notices sooner, and this saves four system calls of each resume
 	return &http.Client{Transport: &http.Transport{
 		Proxy: http.ProxyFromEnvironment,
@@ -71,7 +71,12 @@ func (t target) newClient(ip string) *http.Client {
 			}
 			ctx, cancel := context.WithTimeout(ctx, idleTime) // net/http lets a dial outlive its request
 			defer cancel()
-			return dialer.DialContext(ctx, network, address)
+			began := time.Now()
+			conn, err := dialer.DialContext(ctx, network, address)
+			if err == nil {
+				m.noteConnection(conn.RemoteAddr().String(), time.Since(began))
+			}
+			return conn, err
 		},
 		TLSHandshakeTimeout: idleTime,
 		MaxIdleConnsPerHost: maxIdleConns,

@@ -220,9 +220,6 @@ func (s *search) next(ctx context.Context) *connection {
 	g.asking.Add(1)
 	c := s.newConnection(ctx, g)
 	c.confinedTo = s.confine(g)
-	if s.resuming() {
-		g.crowdedUntil = s.clock + steadyTime
-	}
 	if s.left != nil && s.cell != "" {
 		c.cell = s.cell // its state stays where it is
 	}

@@ -120,16 +120,13 @@ func (c *connection) waitsInLine() bool {
 	return !absent && g.beat.Waited > 0 && time.Duration(g.beat.Waited)*time.Second >= c.quiet/2
 }
 
-// countSilence is called at every tick. It reports whether the gateway has said anything since the last.
-func (c *connection) countSilence() (spoke bool) {
-	waits := c.waits.Load()
-	spoke = waits/2 != c.lastWaits/2
-	if waits == c.lastWaits && waits%2 == 1 {
+// countSilence is called at every tick.
+func (c *connection) countSilence() {
+	if waits := c.waits.Load(); waits == c.lastWaits && waits%2 == 1 {
 		c.quiet += tick
 	} else {
 		c.lastWaits, c.quiet = waits, 0
 	}
-	return spoke
 }
 
 // close returns how long the connection had been silent.

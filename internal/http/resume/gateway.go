@@ -79,10 +79,10 @@ type gateway struct {
 	othersAnswered time.Duration // how long some gateway that may have its model has been answering, with no break
 	others         int           // generations that it ran for other clients at the last beat
 	quiet          time.Duration // since the last beat
-	flow           flow
+	heardAt        time.Time     // when that came
+	machine        machine
 	lag            time.Duration // smoothed
 	lags           bool          // far behind a peer
-	crowdedUntil   time.Duration // it has lately been sent a resume
 	dialledAt      time.Duration // when the pulse was last asked for
 	hangUpPulse    context.CancelCauseFunc
 	shunnedUntil   time.Duration
@@ -113,7 +113,7 @@ func (w *watch) add(t target, ip string) {
 	ctx, stop := context.WithCancel(w.ctx)
 	g := &gateway{target: t, ip: ip, seed: seedOf(t, ip), stop: stop, addedAt: w.clock, hangUpPulse: func(error) {}}
 	g.counts, g.connections = &Counts{}, map[*connection]struct{}{}
-	g.carrier = &carrier{base: t.base, sockets: cmp.Or(w.config.HTTPClient, t.newClient(ip)), logger: w.config.Logger}
+	g.carrier = &carrier{base: t.base, sockets: cmp.Or(w.config.HTTPClient, t.newClient(ip, &g.machine)), logger: w.config.Logger}
 	if w.config.ShareConnections {
 		g.carrier.address = t.directAddress(ip)
 	}
@@ -140,7 +140,8 @@ func (w *watch) learn(g *gateway, now state, b beat, cause error) {
 		g.told, g.toldAt = time.Unix(b.Time, 0), time.Now()
 	}
 	if now != down {
-		g.quiet, w.everHeard = 0, true
+		g.quiet, g.heardAt, w.everHeard = 0, time.Now(), true
+		g.machine.noteAnswer()
 	}
 	w.mu.Unlock()
 

@@ -2,7 +2,7 @@
 // are both thin layers over it.
 //
 // A [Pool] listens to each gateway's pulse (gateway.go, addresses.go) and hangs up on those that
-// fall silent (watch.go). A request goes to the best gateway that takes it (choose.go, route.go).
+// fall silent (watch.go, knock.go). A request goes to the best gateway that takes it (choose.go, route.go).
 // A [Stream] that loses its connection goes on at another, after its last token (stream.go).
 package resume
 
@@ -39,6 +39,8 @@ type Config struct {
 	Logger *slog.Logger
 	// LookUp returns a name's addresses. The default asks the system.
 	LookUp func(ctx context.Context, host string) ([]string, error)
+
+	knock func(ctx context.Context, address string) error // tests replace it
 }
 
 // Pool is a set of gateways. It contacts them only while it is in use, and is safe for concurrent use.
@@ -67,6 +69,9 @@ func NewPool(config Config) (*Pool, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.LookUp == nil {
 		config.LookUp = net.DefaultResolver.LookupHost
+	}
+	if config.knock == nil {
+		config.knock = dialAndClose
 	}
 	p := &Pool{config: config}
 	for _, address := range config.URLs {

@@ -43,7 +43,7 @@ func (g *gateway) dialPulse(ctx context.Context, hangUp context.CancelFunc) (*pu
 	if err != nil {
 		return nil, err
 	}
-	lines := bufio.NewScanner(io.TeeReader(reply.Body, &g.flow))
+	lines := bufio.NewScanner(reply.Body)
 	lines.Buffer(nil, maxBeatBytes)
 	return &pulse{reply: reply, lines: lines, hangUp: hangUp}, nil
 }

@@ -80,29 +80,30 @@ func (w *watch) look() {
 	w.clock += tick
 	w.forgetRefusals()
 	w.noteLags()
-	answering := map[string]bool{} // by model
+	answering, reached := models{}, models{}
 	for _, g := range w.gateways {
 		g.quiet += tick
+		g.machine.quiet += tick
 		if min(g.quiet, w.clock-g.dialledAt) > pulseTimeout {
 			g.hangUpPulse(errSilent)
 		}
 		if g.alive() {
 			answering[g.serves.Model] = true
 		}
+		if g.state == beating && g.machine.answers() {
+			reached[g.serves.Model] = true
+		}
 	}
 	for _, g := range w.gateways {
 		g.othersAnswered += tick
-		hasAlternative := answering[g.serves.Model] || answering[""] || g.serves.Model == "" && len(answering) > 0
-		if w.everHeard && !hasAlternative {
+		if w.everHeard && !answering.mayHave(g) {
 			g.othersAnswered = 0
 		}
-		spoke := false
+		w.knock(g, reached.mayHave(g))
+		machineIsLost := w.machineIsLost(g)
 		for c := range g.connections {
-			spoke = c.countSilence() || spoke
-		}
-		g.flow.note(spoke, w.hushTime())
-		for c := range g.connections {
-			if cause := w.verdict(c); cause != nil && c.ctx.Err() == nil {
+			c.countSilence()
+			if cause := w.verdict(c, machineIsLost); cause != nil && c.ctx.Err() == nil {
 				g.carrier.retire()
 				c.hangUp(cause)
 				g.counts.Silent++
@@ -119,6 +120,13 @@ func (w *watch) look() {
 		}
 		return done
 	})
+}
+
+// models are those of some gateways. One that has not said has "".
+type models map[string]bool
+
+func (m models) mayHave(g *gateway) bool {
+	return m[g.serves.Model] || m[""] || g.serves.Model == "" && len(m) > 0
 }
 
 // hasChoice reports whether there is more than one gateway to ask for a model. A URL counts until it
@@ -143,14 +151,14 @@ func (w *watch) hasChoice(model string) bool {
 //
 // A silent pulse condemns only the connections that are silent too, and a live one excuses none by itself.
 // Behind a load balancer, the pulse and a stream may come from different gateways.
-func (w *watch) verdict(c *connection) error {
+func (w *watch) verdict(c *connection, machineIsLost bool) error {
 	limit := w.config.Silence
 	if !c.answered.Load() {
 		limit *= 2
 	}
 	frozen := w.everHeard && c.gateway.state != pulseless && c.gateway.quiet > w.freeze
 	switch {
-	case c.gateway.othersAnswered >= leastFreeze && c.quiet >= w.hushTime() && w.isHushed(c.gateway):
+	case machineIsLost && c.quiet >= 2*tick:
 		return errSilent
 	case !frozen && c.waitsInLine():
 	case c.gateway.othersAnswered >= leastFreeze && (c.quiet >= limit || frozen && c.quiet >= w.freeze):

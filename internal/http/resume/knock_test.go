@@ -1,0 +1,117 @@
+package resume
+
+import (
+	"context"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// kernel answers knocks for a fake gateway.
+type kernel struct {
+	*fake
+	roundTrip time.Duration
+	unplugged bool
+	loses     int // so many of the next knocks
+	failure   error
+	knocks    int
+}
+
+func (k *kernel) knock(ctx context.Context) (err error) {
+	answerAfter := k.roundTrip
+	k.with(func() {
+		k.knocks++
+		if k.loses--; k.unplugged || k.loses >= 0 {
+			answerAfter = time.Hour
+		}
+		err = k.failure
+	})
+	if sleep(ctx, answerAfter, nil); ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return err
+}
+
+func (k *kernel) unplug() {
+	k.freeze()
+	k.with(func() { k.unplugged = true })
+}
+
+func (k *kernel) plugIn() {
+	k.with(func() { k.unplugged = false })
+	k.thaw()
+}
+
+// onMachines returns two gateways that can be knocked at, and a stream at the first.
+func onMachines(t *testing.T, roundTrip time.Duration) (a, b *kernel, s *Stream) {
+	t.Helper()
+	a, b = &kernel{fake: newFake(), roundTrip: roundTrip}, &kernel{fake: newFake(), roundTrip: roundTrip}
+	kernels := map[string]*kernel{"gateway0": a, "gateway1": b}
+	knock := func(ctx context.Context, address string) error { return kernels[address].knock(ctx) }
+	s = openAt(t, newPoolWith(t, direct(a.fake, b.fake), Config{knock: knock}), b.fake)
+	for _, g := range s.watch.gateways {
+		g.machine.noteConnection(g.url.Host, roundTrip)
+	}
+	return a, b, s
+}
+
+func TestALostMachineLosesItsStreamsSooner(t *testing.T) {
+	for name, peerStalls := range map[string]bool{"its peer is well": false, "its peer stalls with the failover": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				a, b, s := onMachines(t, 2*ms)
+				time.AfterFunc(495*ms, a.unplug) // just before its token
+				if peerStalls {
+					time.AfterFunc(495*ms, func() { b.hold(true, 190*ms) })
+				}
+				wantBetween(t, wantWhole(t, s, 1)-2*a.gap, 100*ms, 210*ms)
+			})
+		})
+	}
+}
+
+func TestAStalledGatewayKeepsItsStreamsWhileItsMachineAnswers(t *testing.T) {
+	for name, trouble := range map[string]func(*kernel){
+		"at once":               func(*kernel) {},
+		"after a lost packet":   func(k *kernel) { k.loses = 1 },
+		"and we have no socket": func(k *kernel) { k.failure = syscall.EMFILE },
+	} {
+		for _, roundTrip := range []time.Duration{2 * ms, 120 * ms} {
+			t.Run(name, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					a, _, s := onMachines(t, roundTrip)
+					a.with(func() { trouble(a) })
+					time.AfterFunc(495*ms, a.freeze)
+					time.AfterFunc(775*ms, a.thaw)
+					wantWhole(t, s, 0)
+				})
+			})
+		}
+	}
+}
+
+func TestKnocksDuringOurOwnCutCountAgainstNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b, s := onMachines(t, 2*ms)
+		time.AfterFunc(495*ms, func() {
+			a.unplug()
+			b.unplug()
+			time.Sleep(230 * ms)
+			b.plugIn()
+			a.with(func() { a.unplugged = false })
+			time.Sleep(100 * ms) // TCP repairs each connection in its own time
+			a.thaw()
+		})
+		wantWhole(t, s, 0)
+	})
+}
+
+func TestAGatewayThatBeatsGetsNoKnock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b, s := onMachines(t, 2*ms)
+		if wantWhole(t, s, 0); a.knocks+b.knocks > 0 {
+			t.Errorf("there were %d and %d knocks", a.knocks, b.knocks)
+		}
+	})
+}
