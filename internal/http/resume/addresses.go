@@ -62,7 +62,7 @@ func (t target) directAddress(ip string) (address netip.AddrPort) {
 // newClient returns a client that reaches the target at ip, or wherever its URL says if ip is "".
 // The URL's name stays in the Host header and in the check of a certificate.
 func (t target) newClient(ip string, m *machine) *http.Client {
-	dialer := net.Dialer{KeepAlive: -1} // the watch notices sooner, and this saves four system calls of each resume
+	dialer := hosts.Dialer{Dialer: net.Dialer{KeepAlive: -1}} // the watch notices sooner, and this saves four system calls of each resume
 	return &http.Client{Transport: &http.Transport{
 		Proxy: http.ProxyFromEnvironment,
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/http/mux"
+	"fernhollow.example/baton/internal/sys/hosts"
 )
 
 // declinedTime is how long requests get sockets of their own, after a gateway would not share one.
@@ -111,10 +112,11 @@ func (c *carrier) startDialling(authorization string) {
 func (c *carrier) dial(ctx context.Context, authorization string) (session *mux.Session, status int) {
 	ctx, cancel := context.WithTimeout(ctx, pulseTimeout)
 	defer cancel()
-	conn, err := new(net.Dialer).DialTCP(ctx, "tcp", netip.AddrPort{}, c.address)
+	dialled, err := hosts.Dialer{}.DialContext(ctx, "tcp", c.address.String())
 	if err != nil {
 		return nil, 0
 	}
+	conn := dialled.(*net.TCPConn)
 	if status, err = mux.Upgrade(ctx, conn, c.base, authorization); err != nil || status != http.StatusSwitchingProtocols {
 		c.logger.Debug("a gateway did not share a connection", "address", c.address, "status", status, "error", err)
 		_ = conn.Close()

@@ -123,7 +123,7 @@ func (s *search) rank(g *gateway) rank {
 		return rankOtherProtocol
 	case g.state != unknown && !g.beat.Ready || g.silent():
 		return rankFull
-	case s.clock < g.shunnedUntil || g.lags:
+	case s.clock < g.shunnedUntil || g.lags || g.machine.inDoubt():
 		return rankShunned
 	case g.state == unknown && !s.resuming(): // its version may have no share
 		return rankShunned

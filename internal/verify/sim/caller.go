@@ -14,9 +14,6 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-// silenceLimit is how long a caller waits for a gateway that sends nothing at all.
-const silenceLimit = 2500 * time.Millisecond
-
 type outcome uint8
 
 const (
@@ -34,6 +31,7 @@ type caller struct {
 	attempt *attempt      // nil between two
 	oracle  oracle        // has had the prompt and the tokens seen
 	tokenAt time.Duration // of the last one, since traffic started
+	story   []string      // what has happened to it since
 	request owner.Request
 
 	number   int
@@ -64,12 +62,16 @@ func (c *caller) connect() {
 	r := c.replay
 	f := r.fronts[c.gateway]
 	p := f.process
-	if p.dead && !p.silent || p.lease == nil { // nothing listens
+	knownLost := r.hasProxies() && p.dead && r.now-p.diedAt > proxyLossTime
+	if p.dead && !p.silent || p.lease == nil || knownLost { // nothing listens
 		c.tryAnother()
 		return
 	}
 	if c.request.Earlier.Generation == 0 { // with no cursor, it begins another completion
 		c.request.Tag[0] += 1 << 32
+	}
+	if c.accepted {
+		c.tell("it resumed at %s, as request %d", p.name, c.number)
 	}
 	c.attempt = &attempt{caller: c, front: f}
 	f.accept(c.attempt)
@@ -92,6 +94,9 @@ func (c *caller) tryAnother() {
 	}
 	if len(c.others) == 0 {
 		c.others = slices.DeleteFunc(c.random.Perm(gateways), func(i int) bool { return i == c.gateway && gateways > 1 })
+		if r.hasProxies() {
+			r.sortAsProxy(c.others, r.fronts[c.gateway].process)
+		}
 	}
 	c.gateway, c.others = c.others[0], c.others[1:]
 	r.after(time.Duration(min(c.tries, 10))*20*time.Millisecond+r.latency, c.connect)
@@ -122,7 +127,7 @@ func (c *caller) take(token model.Token, where *owner.Whereabouts, at time.Durat
 	c.oracle.feed(token)
 	r.noteToken(c, at)
 	request.Seen, request.Earlier, request.Resumed = append(request.Seen, token), *where, true
-	c.tokenAt, c.tries, c.others = at, 0, nil
+	c.tokenAt, c.tries, c.others, c.story = at, 0, nil, nil
 	switch seen := len(request.Seen); {
 	case seen == c.cancelAt:
 		c.end(cancelled, at, nil)
@@ -174,7 +179,7 @@ func (r *replay) gatewayLost(p *process) {
 // watchSilence makes the callers that a process has now give up, if it stays silent.
 func (r *replay) watchSilence(p *process) {
 	since := r.now
-	r.after(silenceLimit, func() {
+	r.after(r.patienceWith(p), func() {
 		if p.dead || p.paused {
 			r.leave(p, since)
 		}

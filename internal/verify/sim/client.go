@@ -415,7 +415,7 @@ func (a *attempt) Routed(where owner.Whereabouts, _ []link.Identity) { a.where =
 
 func (a *attempt) Preempted(owner.Preemption) { a.caller.replay.noteMove("it was preempted") }
 
-func (a *attempt) Moved(move owner.Move) { a.caller.replay.noteMove(move.Reason) }
+func (a *attempt) Moved(move owner.Move) { a.caller.noteMove(move) }
 
 func (*attempt) Prefetch()       {}
 func (*attempt) Reused(_, _ int) {}

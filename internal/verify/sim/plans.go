@@ -28,6 +28,7 @@ type firing struct {
 	// Times count from the start of traffic. Waits that overlap from at to until are charged to it.
 	at, until  time.Duration
 	worstExtra time.Duration
+	worstStory []string // see caller.story
 }
 
 var targets = []string{

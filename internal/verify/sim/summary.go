@@ -32,6 +32,7 @@ func (r *replay) summarize(out io.Writer) (missed []string) {
 	}
 	s.printf("in all: %s", s.repairs(0, r.file.Duration))
 	s.commonest("moved", r.waits.moves)
+	s.commonest("moved after a verdict that waited last for", r.waits.verdicts)
 	s.commonest("refused or failed", r.waits.causes)
 	for _, goal := range s.missed {
 		s.printf("MISSED %s", goal)
@@ -169,12 +170,15 @@ func (s *summary) phases() {
 func (s *summary) fault(plan *faultPlan) {
 	var worst, until time.Duration
 	var firsts []time.Duration
-	var names []string
+	var names, story []string
 	refusals := 0
 	for _, f := range s.fired {
 		if f.plan == plan {
 			waits, refused := s.waits.ofRequestsSent(f.at, f.at+plan.lasts()+firstWindow)
-			worst, until = max(worst, f.worstExtra), f.until
+			if f.worstExtra > worst {
+				worst, story = f.worstExtra, f.worstStory
+			}
+			until = f.until
 			firsts, names = append(firsts, waits...), append(names, f.names()...)
 			refusals += refused
 		}
@@ -183,6 +187,7 @@ func (s *summary) fault(plan *faultPlan) {
 	s.printf("%s [%.40s]: extra ms max %.0f (goal %g), first token ms p99 %.0f (goal %g), %d refused",
 		title, strings.Join(names, " "), ms(worst), plan.GoalExtraMS, ms(first), plan.GoalFirstMS, refusals)
 	s.printf("  %s", s.repairs(plan.At, max(seconds(until.Seconds()), plan.At)))
+	s.printf("  the worst stream: %s", strings.Join(story, "\n    "))
 	s.atMost(title+": extra", worst, plan.GoalExtraMS)
 	s.atMost(title+": p99 first token", first, plan.GoalFirstMS)
 }

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"math/bits"
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -12,8 +14,9 @@ import (
 type waits struct {
 	bySecond []period
 	answers  []answer
-	// causes and moves count why requests were refused or failed, and why stages moved.
-	causes, moves map[string]int
+	// causes and moves count why requests were refused or failed, and why stages moved. verdicts
+	// counts the moves off silent stages, by what the verdict waited for last.
+	causes, moves, verdicts map[string]int
 }
 
 // period is what callers saw between two times. A wait belongs to the period in which it ended.
@@ -103,6 +106,7 @@ func (r *replay) noteWait(c *caller, to time.Duration) {
 	for _, f := range r.fired {
 		if extra > f.worstExtra && to > f.at && from < f.until {
 			f.worstExtra = extra
+			f.worstStory = append(slices.Clone(c.story), fmt.Sprintf("%.3fs its next token, at position %d", to.Seconds(), len(c.request.Prompt)+len(c.request.Seen)))
 		}
 	}
 }
@@ -125,6 +129,20 @@ func (r *replay) noteEnding(c *caller, at time.Duration, cause error) {
 }
 
 func (r *replay) noteMove(reason string) { countUp(&r.waits.moves, reason) }
+
+func (c *caller) noteMove(move owner.Move) {
+	c.replay.noteMove(move.Reason)
+	why := move.Reason
+	if move.Silence.Lasted > 0 {
+		countUp(&c.replay.waits.verdicts, move.Silence.WaitedFor)
+		why += fmt.Sprintf(" for %.0f ms, and the verdict waited last for %s", ms(move.Silence.Lasted), move.Silence.WaitedFor)
+	}
+	c.tell("it left %s for %s: %s", move.From.Name, move.To.Name, why)
+}
+
+func (c *caller) tell(format string, args ...any) {
+	c.story = append(c.story, fmt.Sprintf("%.3fs ", c.replay.elapsed().Seconds())+fmt.Sprintf(format, args...))
+}
 
 func countUp(counts *map[string]int, key string) {
 	if *counts == nil {

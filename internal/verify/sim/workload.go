@@ -174,8 +174,6 @@ func (w *workload) validate() error {
 	switch m := c.Machines; {
 	case min(c.Replicas, c.Stages, c.Gateways) < 1:
 		return errors.New("the cluster needs replicas, stages and gateways")
-	case c.Proxies > 0:
-		return errors.New("the simulator has no proxies")
 	case w.steadyFrom() >= w.Duration:
 		return errors.New("the ramp must end before the run does")
 	case m != nil && (min(m.Count, m.Cores, m.GatewayMachines, m.GatewayCores) < 1 || c.Replicas%m.Count != 0):
