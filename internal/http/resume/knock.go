@@ -106,7 +106,7 @@ func dialAndClose(ctx context.Context, address string) error {
 }
 
 // lossTime is the least silence after which a machine counts as lost. In ticks, it is 150 to 200 ms by default.
-func (w *watch) lossTime() time.Duration { return w.freeze * 4 / 7 }
+func (w *watch) lossTime() time.Duration { return (w.freeze * 4 / 7).Truncate(tick) }
 
 // machineIsLost reports whether a gateway's machine has answered nothing for that long, though it was asked in time.
 func (w *watch) machineIsLost(g *gateway) bool {
