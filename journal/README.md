@@ -68,6 +68,8 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [The cost of a byte](cost-of-a-byte.md)
 - [A stream that waits after a loss keeps its place in line](a-victims-place-in-line.md)
 - [Overload costs only the excess](overload-costs-the-excess.md)
+- [A burst waits](a-burst-waits.md)
+- [The need of each stage](need-of-each-stage.md)
 
 ## The directory
 
@@ -119,6 +121,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [A trained model, by its name](a-trained-model.md)
 - [Exact batches in the Llama engine](exact-batches.md)
 - [Shared memory for engines in other processes](shared-memory.md)
+- [Threads and processors in the Llama engine's version](threads-and-processors.md)
 - [A book of answers in place of votes](book-of-answers.md)
 - [Refusing an engine whose state cannot be moved](engines-that-break-the-contract.md)
 - [An engine on llama.cpp](llama-cpp-engine.md)
