@@ -31,6 +31,9 @@ const (
 type Question struct {
 	// Finding changes when the answer arrives.
 	Finding Finding
+	// MissedLate means that the witness has not reached the suspect, but was itself slower to reach than the time that
+	// it gave the suspect. That is no Finding, since the same delay may hold the suspect up.
+	MissedLate bool
 
 	id      uint64
 	askedAt clock.Time
@@ -83,8 +86,10 @@ func (s *Session) takeFinding(frame []byte) {
 	switch q := s.questions[i]; {
 	case f.reached:
 		q.Finding = Reached
-	case t.now-q.askedAt < 2*q.wait+s.Quickest(): // or else the witness itself took longer to reach than it gave the suspect
+	case t.now-q.askedAt < 2*q.wait+s.Quickest():
 		q.Finding = Unreached
+	default:
+		q.MissedLate = true
 	}
 	s.questions = slices.Delete(s.questions, i, i+1)
 }

@@ -61,8 +61,8 @@ func TestAWitnessThatIsLateItselfIsNotBelieved(t *testing.T) {
 	q := session.AskAbout(session, wait, began)
 	deliver(asker, witness, witness.conn, began)
 	witness.Tick(began + wait)
-	if deliver(witness, asker, asker.conn, began+3*wait); q.Finding != Unanswered || len(session.questions) > 0 {
-		t.Errorf("the finding is %d, and %d questions are open", q.Finding, len(session.questions))
+	if deliver(witness, asker, asker.conn, began+3*wait); q.Finding != Unanswered || !q.MissedLate || len(session.questions) > 0 {
+		t.Errorf("the finding is %d, late: %v, and %d questions are open", q.Finding, q.MissedLate, len(session.questions))
 	}
 }
 

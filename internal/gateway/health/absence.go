@@ -15,8 +15,8 @@ import (
 // that are waiting. Only a holder that they reach, or cannot be asked about, is judged anew.
 // See journal/verdicts-for-resumes.md.
 
-// recheckPermits is how long witnesses get for that.
-const recheckPermits = 3
+// Witnesses get recheckPermits for that, and are asked up to roundsInPermit times in each.
+const recheckPermits, roundsInPermit = 3, 5
 
 // absence is what is known of a holder since it was given up.
 type absence struct {
@@ -28,12 +28,35 @@ type absence struct {
 // MissedAt is the latest time at which a holder that was given up is known to have been out of reach, or 0.
 func (h *Holder) MissedAt() clock.Time { return h.missedAt }
 
-// recheck asks whether some holders of one machine are still out of reach. It asks about two, since one may have exited alone.
+// recheck asks whether some holders of one machine are still out of reach. Resumes keep coming while a witness
+// dials, so its rounds overlap.
 type recheck struct {
-	holders   []*Holder
-	openedAt  clock.Time
+	holders []*Holder
+	// missedAt is when the latest round was asked that has missed them. rounds has the later ones.
+	openedAt, askedAt, missedAt clock.Time
+	rounds                      []round
+}
+
+// round asks about two holders, since one may have exited alone.
+type round struct {
 	askedAt   clock.Time
 	questions []*link.Question
+}
+
+// takeAnswers reports whether a witness has reached a holder. A late miss counts: the verdict has been reached
+// already, and the crowd of resumes is itself what makes answers late.
+func (r *recheck) takeAnswers() (reached bool) {
+	open := func(q *link.Question) bool { return q.Finding != link.Unreached && !q.MissedLate }
+	for _, one := range r.rounds {
+		if findingOf(one.questions) == link.Reached {
+			return true
+		}
+		if !slices.ContainsFunc(one.questions, open) {
+			r.missedAt = one.askedAt
+		}
+	}
+	r.rounds = slices.DeleteFunc(r.rounds, func(one round) bool { return one.askedAt <= r.missedAt })
+	return false
 }
 
 // GivenUp reports whether the holder has gone, or has lost its work for its silence and not been heard since.
@@ -67,14 +90,17 @@ func (d *Detector) renewVerdict(h *Holder, now clock.Time) {
 	if r == nil {
 		return
 	}
-	unanswered := func(q *link.Question) bool { return q.Finding == link.Unanswered }
-	switch found := findingOf(r.questions); {
-	case found == link.Unreached && !slices.ContainsFunc(r.questions, unanswered):
-		h.recheck, h.missedAt = nil, r.askedAt
-	case found == link.Reached || now-r.openedAt > recheckPermits*d.config.Permit:
+	reached := r.takeAnswers()
+	switch {
+	case reached || now-max(r.openedAt, r.missedAt) > recheckPermits*d.config.Permit:
 		h.recheck, h.lapsed, h.inquiry, h.domain.inquiry = nil, true, nil, nil
-	case r.questions == nil && d.inTouchSince(h, r.openedAt-d.config.Permit, now):
-		d.askAboutAbsent(r, now)
+	case !h.sought:
+		h.recheck = nil
+	default:
+		h.missedAt = max(h.missedAt, r.missedAt)
+		if now-r.askedAt >= d.config.Permit/roundsInPermit && d.inTouchSince(h, now-d.config.Permit, now) {
+			d.askAboutAbsent(r, now)
+		}
 	}
 }
 
@@ -103,9 +129,13 @@ func (d *Detector) askAboutAbsent(r *recheck, now clock.Time) {
 			witness = w
 		}
 	}
+	next := round{askedAt: now}
 	for _, i := range d.config.Random.Perm(len(r.holders)) {
-		if s := r.holders[i].Link.Session(); s != nil && witness != nil && len(r.questions) < 2 {
-			r.questions = append(r.questions, witness.Link.Session().AskAbout(s, d.config.Permit/2+handshakeTime(s), now))
+		if s := r.holders[i].Link.Session(); s != nil && witness != nil && len(next.questions) < 2 {
+			next.questions = append(next.questions, witness.Link.Session().AskAbout(s, d.config.Permit/2+handshakeTime(s), now))
 		}
+	}
+	if next.questions != nil {
+		r.rounds = append(r.rounds, next)
 	}
 }

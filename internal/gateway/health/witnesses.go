@@ -59,6 +59,16 @@ func (q *inquiry) finding() link.Finding {
 	return link.Unanswered
 }
 
+// acceptLateMisses is for a zone that is silent. The work that it has left makes the survivors late, and no load
+// silences some machines wholly while others answer.
+func (q *inquiry) acceptLateMisses() {
+	for _, question := range q.questions {
+		if question.MissedLate {
+			question.Finding = link.Unreached
+		}
+	}
+}
+
 // misses counts the dials that have failed.
 func (q *inquiry) misses() (count int) {
 	for _, question := range q.questions {

@@ -292,7 +292,7 @@ func (s *Gateway) startStandby(p *place, to *health.Holder) {
 	if to == nil {
 		return
 	}
-	if !s.fleet.CopySlowsRebuilds(p.holder, to, p.now) || !movable(p.g, p.holder) || p.g.Held() {
+	if !s.recovering() && !s.fleet.CopySlowsRebuilds(p.holder, to, p.now) || !movable(p.g, p.holder) || p.g.Held() {
 		s.startCopy(p, to, owner.Spare{Stored: !s.fleet.KeepsLoaded(p.holder, to, p.g.Length()) && !s.onlyIfLoaded(p)})
 	}
 }

@@ -168,7 +168,7 @@ func (s *Gateway) reconcileHealthy(p *place) {
 
 // shouldGoHome lets a move that nothing forces start only while no copy is behind at either end.
 func (s *Gateway) shouldGoHome(p *place, home *health.Holder) bool {
-	if home.Unwell {
+	if home.Unwell || s.recovering() {
 		return false
 	}
 	if !p.g.Findable() {

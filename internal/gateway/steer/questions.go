@@ -20,7 +20,7 @@ import (
 // number. What is waited for is then a number for each holder, however many searches there are.
 
 // Holders are sent askBurst messages, and then one in each askEvery. Questions wait for that, and gather.
-const askBurst, askEvery = 4096, 200 * time.Microsecond
+const askBurst, askEvery = 512, 200 * time.Microsecond
 
 // question is a search's, to the holders of one stage.
 type question struct {

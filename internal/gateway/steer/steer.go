@@ -101,6 +101,7 @@ type Gateway struct {
 	searches    map[uint64]*search // by generation
 	scouts      []*scout
 	questions   questions
+	stopped     stopped
 
 	introductions introductions
 
@@ -135,7 +136,7 @@ func New(config Config) *Gateway {
 			Permit: config.Permit, Stages: config.Spec.Stages, Random: config.Random, Logger: config.Logger,
 		}),
 		view: view{byName: map[string]*listing{}, byInstance: map[uint64]*listing{}}, admission: newAdmission(config.Spec),
-		sentAway: map[departure]clock.Time{}, searches: map[uint64]*search{},
+		sentAway: map[departure]clock.Time{}, searches: map[uint64]*search{}, stopped: stopped{},
 		questions: questions{budget.New(askBurst, askEvery), make([]stageQuestions, config.Spec.Stages)},
 	}
 	s.fleet.NoZoneReserve, s.fleet.ByName = config.NoZoneReserve, config.ByName

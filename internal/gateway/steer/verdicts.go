@@ -26,6 +26,7 @@ func (s *Gateway) lookAtHolders(now clock.Time) {
 	for _, l := range s.view.listed {
 		s.follow(l, now)
 	}
+	s.tendStopped(now)
 	s.tickedAt = now
 	switch {
 	case late:
@@ -75,6 +76,9 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 		l.standing, l.reconciledAt = seen, now
 		for _, b := range p.Bindings() {
 			s.noteChange(b.Generation())
+			if (seen.revoked || seen.likelyLost) && b.Role() == wire.Current {
+				s.stopped.note(b.Generation())
+			}
 		}
 	}
 }

@@ -131,10 +131,10 @@ func (s *search) rank(g *gateway) rank {
 	return rankReady
 }
 
-// mayBeSwamped reports whether a gateway's pulse may be late only for the crowd that this resume is part of.
-// The draining gateway that has sent the crowd away would keep what came back.
+// mayBeSwamped reports whether a gateway's pulse may be late only for the failover or the crowd that this resume is
+// part of. A draining gateway that has sent the crowd away would keep what came back, and a lost machine is no better.
 func (s *search) mayBeSwamped(g *gateway) bool {
-	return s.resuming() && s.lost.beat.Draining && g.state == beating && g.quiet <= s.freeze
+	return s.resuming() && (s.lost.beat.Draining || g.machine.answers()) && g.state == beating && g.quiet <= s.freeze
 }
 
 // compare puts the better gateway first. Resumes come in a crowd whose clients are all waiting, so

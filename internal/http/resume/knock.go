@@ -55,9 +55,9 @@ func (m *machine) noteAnswer() { m.quiet, m.knockedAt = 0, 0 }
 // answers is [gateway.alive] for the machine.
 func (m *machine) answers() bool { return m.quiet <= 2*tick }
 
-// inDoubt reports whether a knock is unanswered. Machines that are lost together show it one after another, and the
+// inDoubt reports whether a knock has gone unanswered for a tick. Machines that are lost together show it one after another, and the
 // first one's streams must not resume at the next.
-func (m *machine) inDoubt() bool { return m.knockedAt != 0 }
+func (m *machine) inDoubt() bool { return m.knockedAt != 0 && m.quiet > 2*tick }
 
 // knock is called at every tick. Knocks count only while another gateway's machine answers, or we may be the one that is cut off.
 func (w *watch) knock(g *gateway, inTouch bool) {

@@ -10,6 +10,15 @@ var healthMutants = []policyMutant{
 	{"time for the handshakes after a reset", "TestResetsCostNoFailover", []patch{
 		{"gateway/health/witnesses.go", "reset := ", "reset := false && "},
 	}},
+	{"late misses in a silent zone", "TestLateWitnessesStillBringAVerdict", []patch{
+		{"gateway/health/silence.go", "q.acceptLateMisses()", ""},
+	}},
+	{"late misses for resumes", "TestLateWitnessesStillBringAVerdict", []patch{
+		{"gateway/health/absence.go", " && !q.MissedLate", ""},
+	}},
+	{"streams before copies", "TestStreamsGoOnBeforeTheirStandbysAreMadeAgain", []patch{
+		{"gateway/steer/copies.go", "!s.recovering() && ", ""},
+	}},
 	{"a replacement that was lost too", "TestARebuildLeavesAMachineThatWasLostToo", []patch{
 		{"gateway/health/silence.go", "h.suspect && h.HeardAt < other.suspectedAt", "false"},
 	}},

@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// A zone loses power, and soon every answer takes 100 ms longer to reach a gateway. So does every token.
+func TestLateWitnessesStillBringAVerdict(t *testing.T) {
+	for _, c := range []struct {
+		name, target string
+		lateAt       seconds
+		limit        time.Duration
+	}{
+		{"before the verdict", "zone", 5.01, 800 * time.Millisecond},
+		{"as the resumes come", "whole-zone", 5.17, 900 * time.Millisecond},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			file := zonedWorkload(9, faultPlan{Do: "power-loss", Target: c.target})
+			file.Cluster.Proxies, file.Cluster.Gateways, file.Cluster.Machines.GatewayMachines = 1, 3, 3
+			file.Faults = append(file.Faults, faultPlan{At: c.lateAt, Do: "lag", Target: "gateway-machine", Count: 3, Delay: 0.05, For: 2.5})
+			loss := playAll(t, file).fired[0]
+			if measured(t, "the worst stream waited %v: %q", loss.worstExtra, loss.worstStory); loss.worstExtra > c.limit {
+				t.Errorf("that is over %v", c.limit)
+			}
+		})
+	}
+}
+
+func TestStreamsGoOnBeforeTheirStandbysAreMadeAgain(t *testing.T) {
+	file := zonedWorkload(6, faultPlan{Do: "power-loss", Target: "whole-zone"})
+	file.Cluster.Proxies, file.Cluster.Gateways, file.Cluster.Machines.GatewayMachines, file.Cluster.Work = 1, 3, 3, 600
+	file.Traffic[0].Streams, file.Traffic[0].Prompt = 150, lengths{200, 0.3, 1000}
+	r := newReplay(file, replayOptions{trace: tracer()})
+	copied := map[seconds]int{}
+	for _, at := range []seconds{5, 5.25, 6} {
+		r.at(at, func() { copied[at] = r.counts.copied })
+	}
+	r.run()
+	early, all := copied[5.25]-copied[5], copied[6]-copied[5]
+	if all < 50_000 || early > all/10 {
+		t.Errorf("%d positions were copied while streams waited, and %d within a second", early, all)
+	}
+}
