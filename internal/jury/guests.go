@@ -3,7 +3,6 @@ package jury
 import (
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -44,7 +43,6 @@ type guests struct {
 	lastInvited string   // an address
 	recalled    []string // names that no watch has reported yet
 	callBackAt  clock.Time
-	heirAt      clock.Time // see awaitsHeirs
 }
 
 // Guest returns the process's tenure if its present name is made up, and otherwise nil.
@@ -100,14 +98,6 @@ func (c *Court) MayVisit(i Invitation, mayStartAnew func(clock.Time) bool, now c
 	if c.wokeInVain(now) {
 		return true
 	}
-	if c.KeepsInstance(now) && c.guests.heirAt < c.tenure.Until() && !slices.ContainsFunc(c.tenure.jurors(), func(id uint64) bool {
-		return c.contacts[id] != nil && c.contacts[id].vouchedAt > c.tenure.Until()-c.tenure.length/2
-	}) {
-		c.guests.heirAt = now // an invitation can overtake the link
-	}
-	if c.KeepsInstance(now) && c.awaitsHeirs(now) {
-		return false
-	}
 	if i.Stranded && c.links.Identity().Name == "" {
 		return true
 	}
@@ -142,9 +132,6 @@ func (c *Court) KeepsInstance(now clock.Time) bool {
 // Real ones come in turn, and the first stages to get one would be given the others' work.
 func (c *Court) JoinsGuest(now clock.Time) (i Invitation, joins bool) {
 	if !c.KeepsInstance(now) {
-		return i, false
-	}
-	if c.awaitsHeirs(now) {
 		return i, false
 	}
 	c.links.Each(func(s *link.Session) {
@@ -290,18 +277,4 @@ func (c *Court) Listed() (records []directory.Record) {
 // knows also holds for a holder whose new name the watch has yet to report. It has work, and needs a jury at once.
 func (d *docket) knows(holder link.Peer) bool {
 	return d.entries[holder.Name] != nil || d.instances[holder.Instance] > 0
-}
-
-// awaitsHeirs gives jurors that have restarted one lease to make up a majority, from when the first has come.
-func (c *Court) awaitsHeirs(now clock.Time) bool {
-	if !strings.Contains(os.Getenv("EPOCH_TRIAL"), "heirs") {
-		return false
-	}
-	c.links.Each(func(s *link.Session) {
-		juror := c.contacts[s.Juror().ID]
-		if c.guests.heirAt < c.tenure.Until() && juror != nil && juror.seated && s.Connected() && juror.vouchedAt < c.tenure.Until()-c.tenure.length/2 {
-			c.guests.heirAt = now
-		}
-	})
-	return c.guests.heirAt >= c.tenure.Until() && now < c.guests.heirAt+c.tenure.length
 }

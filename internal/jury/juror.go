@@ -176,14 +176,3 @@ func (c *Court) reportIfDone(now clock.Time) {
 		c.reportKnown(now, c.config.Juror.ID)
 	}
 }
-
-// Inherit takes the promises of a juror that has exited, as if a disk had kept them all. Its clock was behind by some time.
-func (c *Court) Inherit(from *Court, behind clock.Time) {
-	j := &c.juror
-	for to, old := range map[*map[uint64]clock.Time]map[uint64]clock.Time{&j.byKey: from.juror.byKey, &j.byIncarnation: from.juror.byIncarnation, &j.refused: from.juror.refused} {
-		for key, at := range old {
-			(*to)[key] = at + behind
-		}
-	}
-	j.incarnations, j.reported, j.owesReport = slices.Clone(from.juror.incarnations), from.juror.reported, from.juror.owesReport
-}

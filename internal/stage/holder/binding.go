@@ -113,7 +113,6 @@ type tenure struct {
 
 // contents is what a binding has accepted and computed. It can outlive its generation.
 type contents struct {
-	old       int // see noteVisit
 	doubts    trust.Doubts
 	unread    unread
 	inSums    sums

@@ -125,7 +125,6 @@ type Holder struct {
 	savedNames savedNames
 
 	draining, halting   bool
-	visits              bool
 	expected            expected
 	drainWatch          drainWatch
 	tickedAt, checkedAt clock.Time
@@ -341,7 +340,6 @@ func (h *Holder) Closed(s *link.Session, why link.Reason, now clock.Time) {
 
 // Tick does what has come due. Call it after every event, and at Deadline.
 func (h *Holder) Tick(now clock.Time) {
-	h.noteVisit()
 	h.measureCPU(now)
 	h.watchJob(&h.job, now)
 	h.watchJob(&h.side, now)

@@ -177,10 +177,6 @@ func (h *Holder) pump(b *binding) {
 			h.offerCopy(b, f)
 			continue
 		}
-		if h.withheld(b, f) {
-			h.congested.Add(b)
-			continue
-		}
 		h.repeat(b, f)
 		if h.sendRefilled(b, f) || f.Next() >= b.log.First() && h.sendOutputs(b, f) {
 			h.congested.Add(b)

@@ -34,7 +34,7 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 	switch {
 	case b.rebuilds():
 		most = min(most, max(b.resume, b.limit)-position)
-	case !b.owner.covers(now) || h.resting(now):
+	case !b.owner.covers(now):
 		b.owner.parked = append(b.owner.parked, b)
 		return 0
 	}

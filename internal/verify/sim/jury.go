@@ -5,7 +5,6 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/jury"
-	"fernhollow.example/baton/internal/stage/holder"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -61,20 +60,11 @@ func (s *registry) replace(l *lease, next jury.Jury) {
 
 func (p *process) openCourt() {
 	w := p.world
-	seat, last := uint64(p.pid), (*process)(nil)
-	for _, old := range w.processes {
-		if holder.Tries("heirs") && (old.dead || old.stopAt != nowhere) && old.name == p.name && !old.folderLost && old.court != nil {
-			seat, last = old.court.Juror().ID, old
-		}
-	}
 	p.court = jury.New(jury.Config{
-		Juror: directory.Juror{ID: seat}, Address: p.address, Apply: p.owner.Apply,
+		Juror: directory.Juror{ID: uint64(p.pid)}, Address: p.address, Apply: p.owner.Apply,
 		Acknowledge: func(all []directory.Acknowledgement) { p.tellDirectory(func() { w.directory.acknowledge(all) }) },
 		Report:      func(report directory.Report) { p.tellDirectory(func() { w.directory.report(report) }) },
 	})
-	if last != nil {
-		p.court.Inherit(last.court, p.clock()-last.clock())
-	}
 	p.noteExits(p.clock())
 	p.followExits()
 	w.after(0, p.keepDeal)
@@ -102,8 +92,8 @@ func (p *process) tellDirectory(call func()) {
 func (p *process) noteExits(now clock.Time) {
 	var ids []uint64
 	for _, old := range p.world.processes {
-		if old.dead && old.name == p.name && !old.folderLost && old.court.Juror().ID != p.court.Juror().ID {
-			ids = append(ids, old.court.Juror().ID)
+		if old.dead && old.name == p.name && !old.folderLost {
+			ids = append(ids, uint64(old.pid))
 		}
 	}
 	p.court.NoteExits(ids, p.world.lease, now)
