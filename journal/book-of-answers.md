@@ -97,3 +97,8 @@ A book took 39 to 45 writes in fleets of 1, 3 and 48 machines, with 1, 2 and 12 
   The large start was not measured again.
 - **A clearing gave wrong answers.** A model tester had two machines shut out on a late page, beside a sound one. The command compared
   only first pages, so it cleared the book, and the pair won. It now clears only a stage whose processes are all shut out.
+
+## A join in `peak`
+
+With the votes it cost 105 to 145 ms. At d000ae20, on a quiet host of 32 cores, it cost 29 and 37 ms in two runs. Other changes since have a part in that.
+A run of an earlier commit on a host that other work had filled gave 370 ms, with steps that took nearly twice the CPU.

@@ -1,6 +1,6 @@
 # What it would take to keep a guest from delivering its old epoch's results
 
-[The bug](bugs/guest-delivers-old-epochs-result.md) is still open. This entry has what was tried since, and the design that would close it. That design is not built.
+[The bug](bugs/guest-delivers-old-epochs-result.md) is still open. This entry has what was tried since, and the design that would close it. That design has been tried in the simulator, and is not in the product.
 
 ## How often it shows
 
@@ -33,3 +33,33 @@ A stage with no directory, and no majority of its jury, cannot tell a split in w
 4. **Then** `TestKnownAGuestDeliversAResultOfItsOldEpoch` becomes a plain check, with a stream that waits or fails.
 
 **What it costs.** A synced write before a name comes free. And streams wait for the directory if most gateways restart in an outage without their folders, as on Kubernetes with no volume. Steps 1 and 2 gain by themselves, and weaken nothing, so they can land first.
+
+## A trial of the design
+
+c26d38af has it, and `EPOCH_TRIAL` switches its parts on. It is the best case. A restarted gateway gets its predecessor's seat and all its promises
+from the simulator, with no disk. A position that had been delivered is sent again, where the product would have to compute it again. The rows are the 60 scripted tests
+of juries and guests.
+
+| `EPOCH_TRIAL` | The known test | Other tests that fail |
+| --- | --- | --- |
+| `withhold,refill` (step 3) | Passes | Two, in which all gateways restart with no directory: streams fail |
+| `withhold,refill,heirs` (and step 1) | Passes | Three, and no stream fails. Waits of 3.6 s against a limit of 3, and of 6.1 s against 5. A dead holder's name stayed reserved in one, perhaps since the trial reuses jurors' ids |
+| `withhold,rest,refill,heirs` (and step 2) | Passes | Those three, and a stream fails in a fourth |
+
+Of 600 seeds of `MODE=juries` from 5000000, one accepted an old epoch's result before (5000136), and none with steps 1 and 3. Generations that failed went from 59 of 2,226 to
+60 of 2,237. Seed 5000593 runs a step twice in both.
+
+**Wrong guesses.**
+
+- Step 2 is not needed. `leaseOutlastsCall` already does it, and a longer rest only failed a stream.
+- A guest cannot withhold all that it computed. A resume reads each log again from 0, so streams failed whose every result had been delivered.
+- A seat is not enough for step 1. The new gateway's invitation arrives before its voucher, so the stage has to give restarted jurors time before it becomes a guest.
+
+**What the product still needs,** besides the disk and the model of step 1:
+
+- A reader must drop results that were sent under the old name and arrive under the guest's. Links keep their frames across a change of name.
+- Results also leave a stage as copies, as results that it hands on or shelves, as stored prefixes, and as checksums, from which a gateway can read tokens.
+- A delivered position must be computed again by a refill, and the audit must count that as the guest's own work.
+- A stage that has become a guest must still take vouchers for its old name. Otherwise streams fail when gateways return seconds apart.
+
+Step 3 alone would end the bug, but would fail streams whenever all gateways restart in an outage. So none of it went in.

@@ -30,4 +30,12 @@ over 200 products a token to the pool.
 
 Other architectures keep their own name, so an x86 gateway of ARM stages needs `--cpu`.
 
-SPEED
+**The cost.** These are tokens a second for SmolLM2-135M on one core of an AMD EPYC with AVX-512. Each is two runs of `speed.py --ways exact --cpu NAME`, side by side on a busy host.
+
+| `--cpu` | Prefill, 16 × 40 | Prefill, 1 × 2,000 | Decode, 1 × 40 | Decode, 16 × 40 |
+| --- | --: | --: | --: | --: |
+| `avx2` | 223, 171 | 121, 149 | 13, 9 | 63, 66 |
+| `avx512` | 283, 351 | 166, 204 | 13, 11 | 83, 101 |
+
+So batches and prompts lose about a third by default there, and one stream little. That AVX2 gives the same bits on an Intel machine as on this one was not tested.
+If it does not, the book of answers keeps the two apart, as it did before.
