@@ -41,6 +41,7 @@ const (
 type request struct {
 	prompt             []uint16
 	want               int
+	batch              bool
 	cancelAt, dawdleAt int // token counts at which the client hangs up or stops reading; -1 for never
 
 	sent, ended time.Duration
@@ -108,6 +109,9 @@ func (d *driver) attempt(ctx context.Context, req *request, url string) {
 	fields := map[string]any{"model": "fake", "prompt": req.prompt, "max_tokens": req.want, "stream": true, "return_token_ids": true}
 	if !d.plain() {
 		fields["resumable"] = true
+	}
+	if req.batch {
+		fields["service_tier"] = "flex"
 	}
 	if len(req.tokens) > 0 {
 		fields["seen_token_ids"] = req.tokens

@@ -280,7 +280,7 @@ func (s *Gateway) addFirstCopy(p *place) {
 	case p.g.Seeks(p.stage) && p.holder.HeardAt-p.plan.launchedAt < resumeTime:
 		// If its holder lacks the state, a standby would take over, and step while that is looked for.
 	case s.adoptsInTime(p):
-	case !wire.CopiesLog(s.config.Spec, p.stage) && p.plan.saved > 0 && p.g.Consumed(p.stage) == 0 && sinceLaunch < owner.RoundTime:
+	case !wire.CopiesLog(s.config.Spec, p.stage) && p.plan.saved > 0 && p.g.Consumed(p.stage) == 0 && sinceLaunch < owner.RoundTime+s.followingTime(p):
 		// Its holder is about to say how much the standby may take from the store.
 	case p.justMoved():
 	default:
@@ -324,4 +324,9 @@ func (s *Gateway) startCopy(p *place, to *health.Holder, kind owner.Spare) {
 	}
 	kind.Copy = true
 	s.AddSpare(p.g, p.stage, peerOf(to), kind, p.now)
+}
+
+// followingTime is how long a new generation may wait at its holder for another to compute a prefix that they share.
+func (s *Gateway) followingTime(p *place) time.Duration {
+	return min(2*placement.RebuildTime(p.holder, p.g.Length()-s.ownLength(p, p.holder)), wire.MaxFollowing)
 }

@@ -77,6 +77,7 @@ func TestACrowdHoldsItsPrefixOnceAndFailsOverWithIt(t *testing.T) {
 		wait       time.Duration
 	}{
 		{placement.Always, 0, 200 * time.Millisecond},
+		{placement.Always, 2048, 200 * time.Millisecond}, // too large to be copied
 		{placement.Never, 0, 1500 * time.Millisecond},
 	} {
 		t.Run(fmt.Sprint(c.standby, c.activation), func(t *testing.T) {

@@ -85,6 +85,7 @@ type trafficClass struct {
 	SamePromptShare float64 `json:"same_prompt_share"`
 	CancelShare     float64 `json:"cancel_share"`
 	Chat            *chat   `json:"chat"`
+	Batch           bool    `json:"batch"` // sets Tier, in a file
 	// Key, Weight and Tier are those of the class's API key. Only tests set them.
 	Key    string    `json:"-"`
 	Weight float64   `json:"-"`
@@ -165,6 +166,11 @@ func loadWorkload(path string) (*workload, error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for i := range w.Traffic {
+		if w.Traffic[i].Batch {
+			w.Traffic[i].Tier = wire.Batch
+		}
 	}
 	return &w, nil
 }
