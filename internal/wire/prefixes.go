@@ -45,9 +45,11 @@ func (s *Sharing) fields(c *codec.Codec) {
 // MaxFollowing is the longest that a new binding waits for another to get a prefix of theirs. Its owner sees no progress meanwhile.
 const MaxFollowing = 15 * time.Second
 
-// SharedBytes is the part of a [Reservation] that a binding is spared by starting from a shared prefix of some positions.
-func SharedBytes(spec model.Spec, stage, positions int) int64 {
-	return int64(positions) * int64(spec.StateBytes+spec.OutBytes(stage))
+// SharedBytes is the part of the [Reservation] of some positions that a binding is spared if the first of them are shared.
+func SharedBytes(spec model.Spec, stage, shared, positions int) int64 {
+	most := LogPositions(spec, stage)
+	outputs := min(positions, most) - min(positions-shared, most)
+	return int64(shared)*int64(spec.StateBytes) + int64(outputs)*int64(spec.OutBytes(stage))
 }
 
 // MaxHeirs is the most peers that are taken to share a lost holder's streams. Each would rebuild a shared prefix once.

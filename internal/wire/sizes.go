@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"strings"
 
 	"fernhollow.example/baton/internal/base/blocks"
@@ -14,8 +15,21 @@ import (
 // take half as much again as its limit, and a third more in blocks is within that.
 func Reservation(spec model.Spec, stage, positions int) int64 {
 	const fixed = 16 << 10
-	inBlocks := blocks.Bytes(spec.StateBytes, positions) + blocks.Bytes(spec.OutBytes(stage), positions)
-	return max(fixed+int64(positions)*PositionBytes(spec, stage), inBlocks*3/4)
+	logged := min(positions, LogPositions(spec, stage))
+	inBlocks := blocks.Bytes(spec.StateBytes, positions) + blocks.Bytes(spec.OutBytes(stage), logged)
+	unlogged := int64(positions-logged) * int64(spec.OutBytes(stage))
+	return max(fixed+int64(positions)*PositionBytes(spec, stage)-unlogged, inBlocks*3/4)
+}
+
+// maxLogBytes is enough for a few full calls of a device with large activations.
+const maxLogBytes = 256 << 20
+
+// LogPositions is the most outputs that a binding needs memory for. Only a log that is copied must be whole.
+func LogPositions(spec model.Spec, stage int) int {
+	if CopiesLog(spec, stage) {
+		return math.MaxInt32
+	}
+	return maxLogBytes / spec.OutBytes(stage)
 }
 
 // PositionBytes is the memory of one position of a long generation: its state, its output and their checksums.

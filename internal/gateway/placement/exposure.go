@@ -107,7 +107,7 @@ func (f *Fleet) Shared(h *Holder, found int, common Prefix) int {
 
 // ChargeGrowth counts all that a new generation could grow to.
 func (f *Fleet) ChargeGrowth(h *Holder, request *Request) {
-	h.Report.Most += f.most(h.Stage, request) - f.sharedBytes(h, &request.Prompt)
+	h.Report.Most += f.most(h.Stage, request) - f.sharedBytes(h, request, request.Positions)
 	h.Report.Extras += request.Extras.Weight(f.spec, h.Stage)
 	h.Report.Longest = max(h.Report.Longest, f.longest(h.Stage, request))
 }

@@ -149,9 +149,10 @@ func (f *Fleet) claimed(h *Holder) int64 {
 // claim is what a request adds to claimed.
 func (f *Fleet) claim(h *Holder, request *Request) int64 {
 	if h.Report.Diskless {
-		return f.most(h.Stage, request) - f.sharedBytes(h, &request.Prompt)
+		return f.most(h.Stage, request) - f.sharedBytes(h, request, request.Positions)
 	}
-	return f.bytes(h.Stage, request.Expected+request.Growth) + request.Extras.Fields - f.sharedBytes(h, &request.Prompt)
+	positions := request.Expected + request.Growth
+	return f.bytes(h.Stage, positions) + request.Extras.Fields - f.sharedBytes(h, request, positions)
 }
 
 // pinned is the memory of standbys that have no disk to go to.

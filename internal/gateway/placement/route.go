@@ -128,7 +128,7 @@ func (f *Fleet) TooLarge(request *Request) bool {
 
 // Bytes is the memory that a request is expected to take at a holder.
 func (f *Fleet) Bytes(h *Holder, request *Request) int64 {
-	return f.bytes(h.Stage, request.Expected) + request.Extras.Fields - f.sharedBytes(h, &request.Prompt)
+	return f.bytes(h.Stage, request.Expected) + request.Extras.Fields - f.sharedBytes(h, request, request.Expected)
 }
 
 func (f *Fleet) score(h *Holder, crowding time.Duration, now clock.Time) float64 {

@@ -29,11 +29,12 @@ func (p *Prompt) SharedAt(h *Holder) int {
 	return chunks * p.ChunkPositions
 }
 
-func (f *Fleet) sharedBytes(h *Holder, p *Prompt) int64 {
+// sharedBytes is what a request would be spared at a holder, of the memory for some positions.
+func (f *Fleet) sharedBytes(h *Holder, request *Request, positions int) int64 {
 	if len(h.Report.Sharing.Prefixes) == 0 {
 		return 0
 	}
-	return wire.SharedBytes(f.spec, h.Stage, p.SharedAt(h))
+	return wire.SharedBytes(f.spec, h.Stage, request.Prompt.SharedAt(h), positions)
 }
 
 // expectShared is for a holder that has been charged for a prompt. Until its next report, it is taken to

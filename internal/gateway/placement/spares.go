@@ -209,9 +209,7 @@ func (f *Fleet) CopySlowsRebuilds(from, to *Holder, now clock.Time) bool {
 
 // ChargeRebuild is Charge for an orphan of some holder.
 func (f *Fleet) ChargeRebuild(h *Holder, need Need, now clock.Time) {
-	if wire.CopiesLog(f.spec, h.Stage) { // or else a rebuild shares nothing
-		need.Bytes, need.Positions = need.bytesAt(h), max(need.Positions-need.Prompt.SharedAt(h), 0)
-	}
+	need.Bytes, need.Positions = need.bytesAt(h), max(need.Positions-need.Prompt.SharedAt(h), 0)
 	if need.Batch {
 		chargeBatch(h, need.Bytes, need.Positions)
 		return

@@ -130,7 +130,7 @@ func (s *Gateway) need(p *place) placement.Need {
 	return placement.Need{
 		Away: p.holder, Bytes: bytes(max(p.g.Length(), p.plan.expected)) + p.plan.extras.Fields, Backup: p.plan.backup, Batch: isBatch(p.g),
 		Most:   bytes(p.plan.positions) + p.plan.extras.At(s.config.Spec, p.stage),
-		Prompt: s.sharable(p), SharedBytes: wire.SharedBytes(s.config.Spec, p.stage, 1),
+		Prompt: s.sharable(p), SharedBytes: wire.SharedBytes(s.config.Spec, p.stage, 1, p.plan.positions),
 		Unwanted:    func(h *health.Holder) bool { return p.plan.avoids(h) || s.unreachable(p, h) },
 		Unreachable: func(h *health.Holder) bool { return s.unreachable(p, h) },
 	}

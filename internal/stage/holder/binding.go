@@ -26,6 +26,7 @@ type binding struct {
 	role       wire.Role
 	tier       wire.Tier
 	flow.Place     // among those that wait for a congested link
+	logEnd     int // see logroom.go
 	room       int // the positions that memory is claimed for
 	copied     int // the positions sent to a standby
 	prompt     int

@@ -140,9 +140,9 @@ func (h *Holder) follow(b *binding, now clock.Time) (base *binding, waits bool) 
 
 func (h *Holder) setLeader(b, leader *binding, wanted int) {
 	p := &h.prefixes
-	if b.leader == nil && leader != nil {
+	if b.wanted == 0 && wanted > 0 {
 		p.followers = append(p.followers, b)
-	} else if b.leader != nil && leader == nil {
+	} else if b.wanted > 0 && wanted == 0 {
 		p.followers = slices.DeleteFunc(p.followers, func(other *binding) bool { return other == b })
 	}
 	if b.leader, b.wanted = leader, wanted; b.reserved > 0 {
@@ -174,7 +174,7 @@ func (h *Holder) tendFollowers(now clock.Time) {
 // chooseAgain is for a spare that has become current. A standby that has nothing yet may share what it would rebuild.
 func (h *Holder) chooseAgain(b *binding, now clock.Time) {
 	b.activated, h.prefixes.changed = true, true
-	if b.received() > 0 || b.in.Source != 0 || b.undecided != nil || len(b.keys) == 0 || !h.copiesLog || b.isolation.Pinned {
+	if b.received() > 0 || b.in.Source != 0 || b.undecided != nil || len(b.keys) == 0 || b.isolation.Pinned {
 		return
 	}
 	h.delist(b)
@@ -194,7 +194,7 @@ func (h *Holder) stopDeciding(b *binding) {
 // likelyShared is the positions of a Bind that would take no memory.
 func (h *Holder) likelyShared(m *wire.Bind, now clock.Time) int {
 	keys := h.sharableKeys(m.Keys, m.Prompt)
-	if len(h.prefixes.byNext[h.nextKey(keys, 0)]) == 0 || !h.copiesLog && m.Role == wire.Rebuilding {
+	if len(h.prefixes.byNext[h.nextKey(keys, 0)]) == 0 {
 		return 0
 	}
 	b := &binding{role: m.Role, tier: m.Tier, prompt: m.Prompt, known: m.Known, urgent: m.Urgent, source: m.Source, workSince: now, generation: m.Generation}

@@ -23,12 +23,14 @@ const (
 type memory struct {
 	// wanted is the limit that was last set, and largest the highest. See applyLimit.
 	wanted, largest int64
+	logPositions    int // see wire.LogPositions
 
 	claimed        int64
 	most           int64      // see wire.Report
 	waiting        []*binding // for memory
 	spares         []*binding // that wait for memory to come free
 	pausing        []uint64   // the bindings that owe a wire.Paused
+	fullLogs       []*binding // that wait for their readers
 	restoring      []*binding // see followSave
 	next           *binding   // of those that wait, the one for which memory is being freed
 	overdue        *binding   // see isOverdue
@@ -54,6 +56,7 @@ func (h *Holder) ClaimedBytes() int64 { return h.memory.claimed }
 // would not fit even alone, has its memory on top.
 func (h *Holder) applyLimit() {
 	m, limit := &h.memory, h.memory.wanted
+	m.logPositions = wire.LogPositions(h.config.Spec, h.config.Stage)
 	for i := 0; m.wanted < m.largest && i < len(h.bindings); i++ {
 		b := h.bindings[i]
 		soon := h.bytesOf(b, min(max(b.computed(), b.target)+2*h.chunkPositions, b.positions))
@@ -117,7 +120,9 @@ func (h *Holder) bytesOf(b *binding, positions int) int64 {
 func (h *Holder) takes(m *wire.Bind, now clock.Time) bool {
 	fieldsBytes := wire.FieldsBytes(m.Sampling.Fields)
 	shared := h.likelyShared(m, now)
-	size := func(positions int) int64 { return h.bytesFor(positions) + fieldsBytes - h.sharedBytes(shared) }
+	size := func(positions int) int64 {
+		return h.bytesFor(positions) + fieldsBytes - h.sharedBytes(shared, positions)
+	}
 	switch {
 	case h.bytesFor(m.Positions)+fieldsBytes > capacityOf(h.memory.largest):
 		return false
@@ -191,7 +196,7 @@ func (h *Holder) reserve(b *binding, counted bool) {
 	*total -= b.reserved
 	b.reserved = 0
 	if counted && !b.owner.absent {
-		b.reserved = h.bytesOf(b, max(b.expected, b.target, b.room))
+		b.reserved = h.bytesOf(b, max(b.expected, b.target, b.room)) - h.extraLogBytes(b)
 	}
 	*total += b.reserved
 	h.countRunning(b.base, b.countsAsRunning()-before)

@@ -23,6 +23,7 @@ func bySeniority(a, b *binding) int { return a.seniority().compare(b.seniority()
 func (h *Holder) grantMemory(now clock.Time) {
 	m := &h.memory
 	h.answerPauses()
+	h.retryFullLogs(now)
 	if !m.retry {
 		return
 	}

@@ -261,25 +261,28 @@ func (h *Holder) shareLog(to, from *binding, length int) {
 }
 
 // sharedBytes is as in package wire.
-func (h *Holder) sharedBytes(positions int) int64 {
-	return wire.SharedBytes(h.config.Spec, h.config.Stage, positions)
+func (h *Holder) sharedBytes(shared, positions int) int64 {
+	return wire.SharedBytes(h.config.Spec, h.config.Stage, shared, positions)
 }
 
-// prefixBytes is what a prefix keeps of those positions. It has outputs only where copies do.
+// prefixBytes is what a prefix keeps of some positions. It has outputs only where copies do.
 func (h *Holder) prefixBytes(positions int) int64 {
 	if h.copiesLog {
-		return h.sharedBytes(positions)
+		return h.sharedBytes(positions, positions)
 	}
 	return int64(positions) * int64(h.config.Spec.StateBytes)
 }
 
 // sparedBytes is what a binding does not take of some positions: what it shares, and the part of its log that is gone.
+// It is negative if the log has more than a reservation does.
 func (h *Holder) sparedBytes(b *binding, positions int) int64 {
 	gone := h.logStart(b)
 	if !h.copiesLog {
 		gone = max(gone, b.wanted)
 	}
-	return h.prefixBytes(min(b.shared(), positions)) + int64(min(gone, positions))*int64(h.outBytes)
+	most := h.memory.logPositions
+	outputs := min(max(positions-gone, 0), max(most, b.logEnd-gone))
+	return h.prefixBytes(min(b.shared(), positions)) + int64(min(positions, most)-outputs)*int64(h.outBytes)
 }
 
 // awaitsBase reports whether a binding's next import is the fork of its base.
@@ -358,12 +361,12 @@ func (h *Holder) standbyPrefixBytes() (bytes int64) {
 func (h *Holder) savedBytes() (bytes int64) {
 	for _, p := range h.prefixes.all {
 		if p.running > 0 {
-			bytes += int64(p.running-1) * h.sharedBytes(p.prompt-p.baseLength())
+			bytes += int64(p.running-1) * p.claimed
 		}
 	}
 	for _, b := range h.prefixes.followers {
 		if b.reserved > 0 && !b.isBatch() {
-			bytes += h.sharedBytes(b.wanted)
+			bytes += h.sharedBytes(b.wanted, b.positions)
 		}
 	}
 	return bytes

@@ -124,10 +124,7 @@ func (h *Holder) EachBehind(visit func(*Binding)) (uncopied int) {
 			shared.add(b)
 		}
 	}
-	if h.copiesLog { // or else rebuilds share nothing
-		uncopied -= shared.spared
-	}
-	return uncopied
+	return uncopied - shared.spared
 }
 
 // AheadOfStandby is how many positions of a prompt its standby has not been sent, if that is more than its owner

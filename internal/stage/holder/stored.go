@@ -36,9 +36,7 @@ func (h *Holder) startFromStore(b *binding, m *wire.Bind, now clock.Time) {
 	}
 	switch {
 	case b.role == wire.Rebuilding:
-		if h.copiesLog { // or else it may be rebuilt for the sake of its log
-			h.choose(b, m.Keys, min(m.Limit, b.reusable), now)
-		}
+		h.choose(b, m.Keys, min(m.Limit, b.reusable), now)
 		h.reportReady(b)
 	case h.copiesLog:
 		h.choose(b, m.Keys, b.reusable, now)
@@ -93,7 +91,8 @@ func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Ti
 		b.doubts = b.doubts.With(base.doubts)
 		b.inSums = base.inSums.prefix(base.prompt)
 	}
-	if h.store.Shunned(now) {
+	// A stage may be rebuilt for the sake of its log. That would cost a refill, which only a shared prefix's memory is worth.
+	if h.store.Shunned(now) || !h.copiesLog && (b.role == wire.Rebuilding || b.activated) {
 		most = b.baseLength()
 	}
 	for _, key := range keys[len(b.stored):min(len(keys), most/h.chunkPositions)] {

@@ -41,7 +41,7 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 	if from := b.isolation.Positions.From; position < from {
 		most = min(most, from-position)
 	}
-	count := h.addStep(b, min(most, b.room-position, b.computable()-position), gather)
+	count := h.addStep(b, min(most, b.room-position, h.logLimit(b)-position, b.computable()-position), gather)
 	h.doubt(b, position)
 	if position < b.prompt {
 		b.steppedAt = now
@@ -116,6 +116,10 @@ func (h *Holder) take(b *binding, work Work) bool {
 	b.offered, b.putOff = false, false
 	if b.needs() > b.room && !h.claim(b, b.needs(), job.startedAt) {
 		h.awaitMemory(b, job.startedAt)
+		return false
+	}
+	if work > Import && !h.makeLogRoom(b) {
+		h.memory.fullLogs = append(h.memory.fullLogs, b)
 		return false
 	}
 	return true
