@@ -8,6 +8,8 @@ import zlib
 from datetime import datetime
 from pathlib import Path
 
+from results import ID_LENGTH
+
 LONG_GAP_MS = 200
 
 
@@ -22,9 +24,9 @@ def main(start: int, folder: Path) -> None:
         ):  # a kill tears the end of a file
             for record in map(json.loads, lines):
                 if move := record.get("move"):
-                    print(
-                        "move", since_start(move["at"]), move["id"][-6:], move["from"]["name"], move["reason"], sep="\t"
-                    )
+                    verdict = move.get("silent_ns", 0) // 10**6, move.get("waited_for", "")
+                    at, name = since_start(move["at"]), move["from"]["name"]
+                    print("move", at, move["id"][-ID_LENGTH:], name, move["reason"], *verdict, sep="\t")
                 elif (trace := record["trace"])["outcome"] != "running":
                     began, gap = since_start(trace["began"]), trace.get("longest_gap", {})
                     if trace.get("resumes"):
@@ -32,7 +34,7 @@ def main(start: int, folder: Path) -> None:
                         print(
                             "resume",
                             began,
-                            trace["id"][-6:],
+                            trace["id"][-ID_LENGTH:],
                             first.get("duration_ns", 0) // 10**6,
                             "; ".join(first.get("causes", [])),
                             sep="\t",
@@ -41,7 +43,7 @@ def main(start: int, folder: Path) -> None:
                         print(
                             "gap",
                             began + gap["after_ns"] // 10**6,
-                            trace["id"][-6:],
+                            trace["id"][-ID_LENGTH:],
                             length,
                             "; ".join(gap.get("causes", [])),
                             sep="\t",

@@ -157,7 +157,7 @@ load() {
 JSON
   until_second 0
   GOMEMLIMIT=10GiB "$REFEREE" -urls "$(joined "${urls[@]}")" -api-key "$(cat "$SECRETS/api-keys")" -seed $((SEED * 1000 + index)) -check-every "$check_every" \
-    -timeline 1s -waits "$out/waits.tsv" "$work/load.json" >"$out/referee.txt" 2>&1
+    -keep -timeline 1s -waits "$out/waits.tsv" "$work/load.json" >"$out/referee.txt" 2>&1
   gzip -f "$out/waits.tsv"
 }
 

@@ -5,33 +5,17 @@ import math
 import statistics
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterable
 from pathlib import Path
 
+import causes
 from results import Event, Machine, Plan
+from tables import header, row, spread
 
 Roles = dict[str, list[Machine]]
 
 FAILURES = ("failed", "abandoned", "malformed")
 LOSSES = ("it stopped answering", "it exited")  # the reasons of moves that a lost stage caused
 BEGAN_WITH_FAULT_MS = range(-200, 500)
-
-
-def spread(values: Iterable[float], *shares: float) -> str:
-    ordered = sorted(values)
-    if not ordered:
-        return "-"
-    return " / ".join(f"{ordered[min(int(share * len(ordered)), len(ordered) - 1)]:.0f}" for share in shares)
-
-
-def row(*cells: object) -> None:
-    print("|", " | ".join(map(str, cells)), "|")
-
-
-def header(names: str) -> None:
-    print()
-    row(*names.split("; "))
-    row(*["---"] * len(names.split("; ")))
 
 
 def seconds_of(event: Event, loaders: list[Machine]) -> list[int]:
@@ -47,7 +31,7 @@ def worst_waits(event: Event, loaders: list[Machine], own_stalls: bool) -> list[
     machine itself was measured to stall for half of it."""
     worst: dict[tuple[int, int], int] = defaultdict(int)
     for number, loader in enumerate(loaders):
-        for kind, request, begin, length in loader.waits:
+        for kind, request, begin, length, _ in loader.waits:
             if kind != "wait" or not event.holds(begin):
                 continue
             if own_stalls or loader.stalled_ms(begin, begin + length) < length / 2:
@@ -174,6 +158,9 @@ def main() -> None:
         starts(events, roles)
         phases([e for e in events if e.name.startswith(("power", "cut", "kill", "freeze"))], roles, plan.token_ms)
         usage(events, roles)
+        causes.verdicts(events, roles["gateway"])
+        causes.cuts(events, loaders)
+        causes.worst_streams(events, loaders, roles["gateway"])
     print()
     for loader in loaders:
         print(loader.verdict[-1][:200])

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 EARLY_MS = 200  # a wait begins at the token before its fault
+ID_LENGTH = 10  # of the end of a completion's id, as digest.py keeps it
 FAULT_WINDOW_MS = 4000
 AFTERMATH_S = 60  # in which the last waits end
 UNDONE = ("power", "kill")  # actions after which machines start again, which is an event of its own
@@ -58,12 +59,13 @@ class Wait(NamedTuple):
     request: int
     begin: int
     length: int
+    stream: str  # the end of the completion's id, for a wait between tokens
 
 
 class Machine:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        self.role, _, _, _, start, _ = (folder / "machine.txt").read_text().split()
+        self.role, _, _, _, start, self.name = (folder / "machine.txt").read_text().split()
         self.start = int(start)
 
     def rows(self, name: str) -> list[list[str]]:
@@ -95,8 +97,32 @@ class Machine:
         return sum(self.meter[second]["stall_ms"] for second in seconds if second in self.meter)
 
     @cached_property
+    def late_ms(self) -> int:
+        """How long after the run's start this machine's referee began, and so its clock."""
+        began = re.search(r"traffic began at (\S+);", "\n".join(self.verdict))
+        return round((datetime.fromisoformat(began[1]).timestamp() - self.start) * 1000) if began else 0
+
+    @cached_property
     def waits(self) -> list[Wait]:
-        return [Wait(kind, *map(int, numbers)) for kind, *numbers, _ in self.rows("waits.tsv.gz")]
+        return [
+            Wait(kind, int(request), int(begin) + self.late_ms, int(length), detail.strip('"')[-ID_LENGTH:])
+            for kind, request, begin, length, detail in self.rows("waits.tsv.gz")
+        ]
+
+    @cached_property
+    def metrics(self) -> list[list[str]]:
+        return self.rows("metrics.tsv.gz")
+
+    def rises(self, counter: str) -> list[tuple[int, str, float]]:
+        """The second, the name with its labels, and the rise, of each time that one of scrape.py's counters rose."""
+        last: dict[tuple[str, str], float] = {}
+        rises = []
+        for second, process, name, value in self.metrics:
+            if name.startswith(counter):
+                if (rise := float(value) - last.get((process, name), 0)) > 0:
+                    rises.append((int(second), name, rise))
+                last[process, name] = float(value)
+        return rises
 
     @cached_property
     def history(self) -> list[list[str]]:
