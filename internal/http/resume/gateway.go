@@ -82,7 +82,8 @@ type gateway struct {
 	heardAt        time.Time     // when that came
 	machine        machine
 	lag            time.Duration // smoothed
-	lags           bool          // far behind a peer
+	recentLag      time.Duration // its fading peak
+	lags           bool          // far behind its peers
 	dialledAt      time.Duration // when the pulse was last asked for
 	hangUpPulse    context.CancelCauseFunc
 	shunnedUntil   time.Duration

@@ -57,7 +57,15 @@ func TestNoStreamMovesUnlessAPeerIsMuchBetter(t *testing.T) {
 		"both lag":             func(a, b *fake) { a.lag(200 * ms); b.lag(100 * ms) },
 		"the peer is full":     func(a, b *fake) { b.with(func() { b.beat.Ready = false }); a.lag(200 * ms) },
 		"it is of other cells": func(a, b *fake) { b.with(func() { b.beat.Cell = "other" }); a.lag(200 * ms) },
-		"one pause":            func(a, _ *fake) { a.lag(time.Second); time.Sleep(tick); a.lag(0) },
+		"the peer has just lagged too": func(a, b *fake) {
+			b.lag(200 * ms)
+			time.Sleep(400 * ms)
+			b.lag(0)
+			a.lag(200 * ms)
+			time.Sleep(600 * ms)
+			a.lag(0)
+		},
+		"one pause": func(a, _ *fake) { a.lag(time.Second); time.Sleep(tick); a.lag(0) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -67,6 +75,16 @@ func TestNoStreamMovesUnlessAPeerIsMuchBetter(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOneQuickPeerDoesNotMakeTheOthersLag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b, quick := newFake(), newFake(), newFake()
+		s := openAt(t, newPool(t, direct(a, b, quick)), b, quick)
+		a.lag(100 * ms)
+		b.lag(100 * ms)
+		wantWhole(t, s, 0)
+	})
 }
 
 func TestALaggingGatewayGetsNoNewRequest(t *testing.T) {
