@@ -110,6 +110,7 @@ type Holder struct {
 // domain is holders that are likely to fail together: a machine or, if all share one, a replica.
 type domain struct {
 	holders           []*Holder
+	zone              *zone // nil if it names none
 	heardAt, failedAt clock.Time
 	dialedAt          clock.Time // see redial
 	touchedAt         clock.Time // it has acknowledged a frame since
@@ -160,6 +161,7 @@ type Detector struct {
 	byInstance map[uint64]*Holder
 	byStage    [][]*Holder
 	domains    []*domain
+	zones      []*zone
 	byPlace    map[string]*domain
 	own        *domain // the gateway's machine, or nil if that is none of them
 	machines   bool    // the domains are machines
@@ -231,6 +233,7 @@ func (d *Detector) Set(holders []*Holder) {
 		d.byInstance[h.Instance], d.byStage[h.Stage] = h, append(d.byStage[h.Stage], h)
 	}
 	d.own = d.byPlace["host "+d.Host]
+	d.groupZones()
 	if d.machines {
 		d.rememberLost(before)
 	}
@@ -272,6 +275,7 @@ func (d *Detector) Judge(now clock.Time) (late bool) {
 		late = d.watch(h, now) || late
 		watched += min(h.Link.Running(), 1)
 	}
+	d.judgeZones(now)
 	d.judgeTouch(now)
 	d.watched, d.judgedAt, d.heardByLook = watched, now, d.anyone.last
 	d.watchProbations(now)

@@ -2,7 +2,6 @@ package health
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/sys/clock"
@@ -49,22 +48,8 @@ func (d *Detector) noteQueue(h *Holder, now clock.Time) {
 // mayPause is for how long a suspect may only be pausing. Machines pause one by one, so that does not explain a silent zone.
 func (d *Detector) mayPause(h *Holder) time.Duration {
 	more := pauseTail * h.domain.pauses.lately(h.suspectedAt)
-	if more < d.config.Permit/wakingLooks || d.zoneIsSilent(h) {
+	if more < d.config.Permit/wakingLooks || h.InSilentZone() {
 		return 0
 	}
 	return min(d.beatDue(h)+d.answerTime(h)+more, cutTime)
-}
-
-// zoneIsSilent reports whether another machine of a suspect's zone is late too, and none has been heard since.
-func (d *Detector) zoneIsSilent(h *Holder) (silent bool) {
-	for _, m := range d.domains {
-		if h.Zone == "" || m.holders[0].Zone != h.Zone {
-			continue
-		}
-		if m.heardAt >= h.suspectedAt {
-			return false
-		}
-		silent = silent || m != h.domain && slices.ContainsFunc(m.holders, func(other *Holder) bool { return other.suspect })
-	}
-	return silent
 }

@@ -146,7 +146,7 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 		// The first loss may be what holds the answer up. Only the packets that came behind it show that.
 		h.noteLoss(now)
 	}
-	if q := h.inquiry; q.suspect == h && d.zoneIsSilent(h) {
+	if q := h.inquiry; q.suspect == h && h.InSilentZone() {
 		q.acceptLateMisses()
 	}
 	h.inquiry.needed = h.inquiry.dialsNeeded()

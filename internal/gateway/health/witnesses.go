@@ -98,14 +98,14 @@ func (q *inquiry) covers(h *Holder) bool {
 	return q.suspect == h || h.domain.heardAt <= q.openedAt && findingOf(q.beside) != link.Reached
 }
 
-// inquiryAbout returns a suspect's inquiry. It opens one only if some stream needs the answer.
+// inquiryAbout returns a suspect's inquiry. It opens one only if some stream needs the answer, or soon may.
 func inquiryAbout(h *Holder, now clock.Time) *inquiry {
 	switch m := h.domain; {
 	case h.inquiry.covers(h):
 		return h.inquiry
 	case m.inquiry.covers(h):
 		return m.inquiry
-	case h.needed():
+	case h.needed() || h.InSilentZone():
 		m.inquiry = &inquiry{suspect: h, openedAt: now, freshAt: now, refutedBy: clock.Never}
 		return m.inquiry
 	}

@@ -17,11 +17,11 @@ func (s *Gateway) findWarm(request *placement.Request, earlier owner.Whereabouts
 		request.Warm, request.Stored = make([]*health.Holder, stages), request.Known-1
 		request.Unproven = !request.Accepted
 		for stage := range stages {
-			// A crowd of resumes makes a gateway late itself, so a suspect is tried. A wrong guess costs
-			// one permit, where giving up the holder's state may cost a rebuild.
+			// A crowd of resumes makes a gateway late itself, so a mere suspect is tried. One that is lost would get
+			// a permit, which its verdict must wait out. If it is not lost, the search finds its state all the same.
 			holder, standby := s.earlierHolders(earlier, stage)
 			switch {
-			case holder != nil && mayAnswer(holder) && holder.Verdict != health.Barred:
+			case holder != nil && mayAnswer(holder) && holder.Verdict != health.Barred && !holder.LikelyLost() && !holder.InSilentZone():
 				request.Warm[stage] = holder
 			case standby != nil && standby.Verdict <= health.Draining:
 				request.Warm[stage] = standby

@@ -16,6 +16,9 @@ var healthMutants = []policyMutant{
 	{"late misses for resumes", "TestLateWitnessesStillBringAVerdict", []patch{
 		{"gateway/health/absence.go", " && !q.MissedLate", ""},
 	}},
+	{"a silent zone is judged whole", "TestASilentZonesIdleHoldersAreJudgedBeforeAnyResumeComes", []patch{
+		{"gateway/health/witnesses.go", " || h.InSilentZone()", ""},
+	}},
 	{"streams before copies", "TestStreamsGoOnBeforeTheirStandbysAreMadeAgain", []patch{
 		{"gateway/steer/copies.go", "!s.recovering() && ", ""},
 	}},

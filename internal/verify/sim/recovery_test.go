@@ -27,6 +27,27 @@ func TestLateWitnessesStillBringAVerdict(t *testing.T) {
 	}
 }
 
+func TestASilentZonesIdleHoldersAreJudgedBeforeAnyResumeComes(t *testing.T) {
+	file := zonedWorkload(30, faultPlan{Do: "power-loss", Target: "zone"})
+	file.Cluster.Gateways, file.Cluster.Machines.Layout, file.Traffic[0].Streams = 1, "packed", 6
+	r := newReplay(file, replayOptions{trace: tracer()})
+	r.at(5.35, func() {
+		lost, given := 0, map[string]bool{}
+		for _, h := range r.fronts[0].process.owner.Holders() {
+			given[h.Name] = h.State == "unreachable"
+		}
+		for _, p := range r.fired[0].victims {
+			if lost++; !given[p.name] {
+				t.Errorf("%s has not been given up", p.name)
+			}
+		}
+		if failovers, _ := r.fronts[0].process.moves(); failovers == 0 || failovers > lost/2 {
+			t.Errorf("%d of %d lost stages had work", failovers, lost)
+		}
+	})
+	r.run()
+}
+
 func TestStreamsGoOnBeforeTheirStandbysAreMadeAgain(t *testing.T) {
 	file := zonedWorkload(6, faultPlan{Do: "power-loss", Target: "whole-zone"})
 	file.Cluster.Proxies, file.Cluster.Gateways, file.Cluster.Machines.GatewayMachines, file.Cluster.Work = 1, 3, 3, 600
