@@ -19,6 +19,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/steer"
 	"fernhollow.example/baton/internal/operate/control"
 	"fernhollow.example/baton/internal/operate/opinion"
+	"fernhollow.example/baton/internal/operate/timesheet"
 	"fernhollow.example/baton/internal/process"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -186,6 +187,7 @@ type Gateway struct {
 	deliveryWait  atomic.Int64 // a time.Duration
 	frontRefusals atomic.Uint64
 	verdicts      atomic.Pointer[opinion.Verdicts]
+	meter         timesheet.Meter
 
 	// Guarded by the node's lock.
 	owner *steer.Gateway
@@ -194,6 +196,7 @@ type Gateway struct {
 	resumes  cursor.Ledger
 	troubles troubles
 	controls control.Controls
+	phases   timesheet.Phases
 }
 
 // StartGateway returns once the gateway holds its name, or serves as a guest, and knows the cluster. ctx bounds only that.
@@ -233,6 +236,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		g.hooks.finish()
 		p.Finish()
 	})
+	g.meter.Start(p.Node.Context(), g.readTotals)
 	g.recallControls()
 	g.booksKnown = g.keepBooks()
 	go g.keepTradingControls()

@@ -163,7 +163,9 @@ func (s *Session) deliver(body []byte, now clock.Time) {
 	t := s.table
 	for len(body) > 0 && !s.closed {
 		var messages [][]byte
+		size := len(body)
 		messages, body = split(t.previewed[:0], body)
+		s.noteDelivered(len(messages), size-len(body), now)
 		if len(messages) == 0 {
 			t.end(s, Garbled, now)
 			return

@@ -17,10 +17,15 @@ const (
 
 // roundTrips follows a session's round trips as TCP does (RFC 6298). So one hiccup is soon forgotten,
 // and does not make the next failover slow.
-type roundTrips struct{ mean, deviation time.Duration }
+type roundTrips struct {
+	mean, deviation time.Duration
+	total           time.Duration // of count
+	count           int64
+}
 
 func (r *roundTrips) add(sample time.Duration) {
 	off := min(sample, maxRoundTrip) - r.mean
+	r.total, r.count = r.total+sample, r.count+1
 	r.mean += off / 8
 	r.deviation += (off.Abs() - r.deviation) / 4
 }

@@ -68,6 +68,7 @@ type Session struct {
 	offset      offset
 	roundTrips  roundTrips
 	queueing    queueing
+	intake      intake
 	gaps        int // see Network.Gaps
 	arrived     int // see Arrivals
 	provenUntil clock.Time

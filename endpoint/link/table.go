@@ -9,6 +9,7 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/base/budget"
 	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/base/histogram"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -60,6 +61,7 @@ type Table struct {
 	previewed                  [PreviewSize][]byte
 	bare                       [headerBytes]byte
 	codec                      codec.Codec
+	unread                     histogram.Durations // see noteDelivered
 }
 
 type looseConn struct {
