@@ -67,6 +67,7 @@ type binding struct {
 	copiedAt        clock.Time // when it last sent a standby any positions
 	advancedAt      clock.Time // see wire.Advanced
 	acceptedAt      clock.Time // see wire.Bind
+	prefill         prefill
 }
 
 // scheduling is where a binding stands with the scheduler and the engine.

@@ -36,6 +36,7 @@ type cpuMeter struct {
 
 	samples [cpuSamples]wire.CPU // the latest first
 	wait    time.Duration        // for a core, lately
+	starved time.Duration        // for a core, in all
 	shortAt clock.Time           // when the reading last showed a shortage, or 0
 	stopped bool                 // whether that was of being stopped
 	stalled [2]bool              // whether each of the latest samples had any stopped time
@@ -51,6 +52,7 @@ func (m *cpuMeter) sample(total cputime.Times, now clock.Time) (cpuWait time.Dur
 		Used: float64(got.Ran) / float64(elapsed), Waited: float64(got.Queued+stopped) / float64(elapsed),
 		Queued: 2*got.Queued > elapsed, Stopped: 3*stopped > elapsed,
 	}
+	m.starved += min(got.Queued+stopped, elapsed)
 	m.stalled = [2]bool{stopped > 0, m.stalled[0]}
 	cpuWait = (got.Queued + stopped) / time.Duration(max(got.Waits, m.lateTimers, 1))
 	m.sampledAt, m.total, m.late, m.lateTimers = now, total, 0, 0
@@ -93,11 +95,8 @@ func (h *Holder) measureCPU(now clock.Time) {
 	}
 	wasShort := m.reading().Short()
 	crowded := h.crowded(now)
-	total, busy := h.config.CPUTimes(), h.stats.Busy
-	if h.job.phase == jobRunning {
-		busy += max(now-h.job.startedAt, 0)
-	}
-	m.sampleEngine(total, busy)
+	total := h.config.CPUTimes()
+	m.sampleEngine(total, h.busy(now))
 	m.wait += (m.sample(total, now) - m.wait) / 4
 	m.samples[0].Queued = m.samples[0].Queued || crowded
 	if !m.reading().Short() {

@@ -148,6 +148,7 @@ type Holder struct {
 	cacheMove cacheMove
 	reports   reports
 	cpu       cpuMeter
+	stopwatch stopwatch
 
 	outgoing      outgoing
 	introductions introductions

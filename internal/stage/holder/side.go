@@ -98,6 +98,7 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 	}
 	if h.job.phase == jobReturned {
 		h.stats.Busy += h.job.took
+		h.timeJob(&h.job)
 		h.finishJob(&h.job, h.scheduler.Finished, now)
 	}
 	if h.side.phase == jobReturned {
