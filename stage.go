@@ -13,6 +13,7 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/internal/operate/control"
+	"fernhollow.example/baton/internal/operate/timesheet"
 	"fernhollow.example/baton/internal/process"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/stage/holder"
@@ -83,6 +84,7 @@ type Stage struct {
 	holder    *worker.Worker
 	store     *scratch.File // may be nil
 	readiness readiness.Probe
+	meter     timesheet.Meter
 	clocks    wallclocks.Set // the gateways', for when all of those have gone
 	// mostMemory follows from the engine's capacity.
 	mostMemory int64
@@ -157,6 +159,9 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 			known, _, err := s.clocks.Answer(question.Argument, clock.Now())
 			return known, err
 		}
+		if question.Topic == node.TopicTime {
+			return s.Timesheet(), nil
+		}
 		if question.Topic == process.TopicGiveWay {
 			p.GiveWay()
 			return nil, nil
@@ -178,6 +183,7 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 		tuning.ShareCgroup(p.Node.Context(), s.SetMemory)
 	}
 	go s.run(prepared.Engine)
+	s.meter.Start(p.Node.Context(), s.totalsReader(config.Stage, prepared.Engine))
 	if freezable, ok := prepared.Engine.(model.Freezable); ok {
 		go worker.AbandonIfFrozen(p.Node.Context(), freezable, func(ctx context.Context) bool { return p.MayHavePeer(ctx, info) })
 	}

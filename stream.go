@@ -257,6 +257,7 @@ type sink Stream
 func (k *sink) Token(token Token, note []byte, now clock.Time) {
 	wait, first := span{k.lastAt, now}, len(k.tokens) == 0
 	k.lastAt = now
+	k.timeToken(wait.length())
 	if first {
 		k.story.firstAt, k.story.firstSlowest = now, k.slowest(wait)
 		k.countPrompt(-1)

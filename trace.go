@@ -203,6 +203,8 @@ func (g *Gateway) answer(question node.Question) ([]byte, error) {
 		return g.answerCensus(question.Argument)
 	case wallclocks.Topic:
 		return g.answerClocks(question.Argument)
+	case node.TopicTime:
+		return g.Timesheet(), nil
 	case node.TopicStatus:
 		if g.config.OnStatus != nil {
 			return g.config.OnStatus()

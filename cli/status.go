@@ -14,6 +14,7 @@ import (
 	"golang.org/x/term"
 
 	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/internal/operate/breakdown"
 	"fernhollow.example/baton/internal/operate/status"
 )
 
@@ -25,10 +26,12 @@ const directoryHeadStart = 500 * time.Millisecond
 
 type statusCommand struct {
 	JSON  bool `help:"Print JSON, for programs. With --watch, one object to a line."`
-	All   bool `help:"List every stage in full. Otherwise a large cluster is shown as a grid."`
+	All   bool `help:"List every stage in full, and where each process's time goes. Otherwise a large cluster is shown as a grid, with the times of a sample of its stages, and --json has no times."`
 	Watch bool `short:"w" help:"Keep the status up to date, through outages too, until Ctrl-C."`
 
 	outageFlags
+
+	survey breakdown.Survey
 }
 
 func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
@@ -47,11 +50,11 @@ func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
 		case c.Watch && ctx.Err() != nil:
 			return nil
 		case err != nil && len(report.Gateways) > 0 && !c.Watch:
-			return errors.Join(c.show(stdout, report, nil), err)
+			return errors.Join(c.show(ctx, stdout, report, nil), err)
 		case len(report.Gateways) > 0:
-			err = c.show(stdout, report, nil)
+			err = c.show(ctx, stdout, report, nil)
 		case c.Watch || err == nil:
-			err = c.show(stdout, report, err)
+			err = c.show(ctx, stdout, report, err)
 		}
 		if err != nil || !c.Watch {
 			return err
@@ -91,16 +94,19 @@ func (c *statusCommand) askGateways(ctx context.Context) (status.Report, error) 
 }
 
 // show prints a report or, while watching, the reason why there is none.
-func (c *statusCommand) show(stdout io.Writer, report status.Report, problem error) error {
+func (c *statusCommand) show(ctx context.Context, stdout io.Writer, report status.Report, problem error) error {
 	if c.JSON && problem != nil {
 		return json.NewEncoder(stdout).Encode(map[string]string{"error": problem.Error()})
 	} else if c.JSON {
-		return json.NewEncoder(stdout).Encode(report)
+		return c.writeJSON(ctx, stdout, report)
 	}
 	width, height := terminalSize(stdout)
 	text := fmt.Sprintln(problem)
 	if problem == nil {
 		text = report.Text(status.Layout{Width: width, All: c.All})
+		for _, times := range c.times(ctx, report) {
+			text += times.Text(c.All)
+		}
 	}
 	if c.Watch {
 		text = time.Now().Format(time.TimeOnly) + "  " + text + "\n"

@@ -17,15 +17,10 @@ const (
 
 // roundTrips follows a session's round trips as TCP does (RFC 6298). So one hiccup is soon forgotten,
 // and does not make the next failover slow.
-type roundTrips struct {
-	mean, deviation time.Duration
-	total           time.Duration // of count
-	count           int64
-}
+type roundTrips struct{ mean, deviation time.Duration }
 
 func (r *roundTrips) add(sample time.Duration) {
 	off := min(sample, maxRoundTrip) - r.mean
-	r.total, r.count = r.total+sample, r.count+1
 	r.mean += off / 8
 	r.deviation += (off.Abs() - r.deviation) / 4
 }
@@ -37,6 +32,7 @@ type queueing struct {
 	latest, quickest, quickestBefore time.Duration
 	quickestEver                     time.Duration // a queue that never empties makes the recent ones longer
 	latestAt, shiftAt                clock.Time
+	sums                             tripSums
 }
 
 func (q *queueing) add(sample time.Duration, now clock.Time) {
@@ -44,6 +40,7 @@ func (q *queueing) add(sample time.Duration, now clock.Time) {
 		q.quickestBefore, q.quickest, q.shiftAt = cmp.Or(q.quickest, sample), sample, now+quickestFor
 	}
 	q.latest, q.latestAt, q.quickest = sample, now, min(q.quickest, sample)
+	q.sums.add(sample, now)
 	q.quickestEver = max(min(cmp.Or(q.quickestEver, sample), sample), 1)
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/base/histogram"
+	"fernhollow.example/baton/internal/base/pace"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -16,11 +17,24 @@ type Traffic struct {
 	// Messages and Bytes have arrived.
 	Messages, Bytes uint64
 	// Trips is how many round trips were timed, and TripTime their sum. That includes each end's delay in reading.
-	Trips    int64
-	TripTime time.Duration
+	// StandingTime counts each as the quickest of its moment, which leaves such delays out and keeps a queue's.
+	Trips                  int64
+	TripTime, StandingTime time.Duration
 	// Quickest is the shortest recent one. QueueWait and Gaps are as in [Network].
 	Quickest, QueueWait time.Duration
 	Gaps                int
+}
+
+type tripSums struct {
+	count           int64
+	total, standing time.Duration
+	lately          pace.Standing
+}
+
+func (t *tripSums) add(sample time.Duration, now clock.Time) {
+	t.lately.Period = 250 * time.Millisecond
+	t.lately.Observe(sample, now)
+	t.count, t.total, t.standing = t.count+1, t.total+sample, t.standing+t.lately.Delay(now)
 }
 
 // intake is what a session has delivered.
@@ -39,12 +53,14 @@ func (t *Table) Traffic() (sessions []Traffic, unread histogram.Durations) {
 		if !s.up {
 			continue
 		}
+		sums := &s.queueing.sums
 		traffic := Traffic{
 			Session: s.id, Peer: s.peer.Name, Messages: s.intake.messages, Bytes: s.intake.bytes,
-			Trips: s.roundTrips.count, TripTime: s.roundTrips.total, Quickest: s.Quickest(), Gaps: s.gaps,
+			Trips: sums.count, TripTime: sums.total, StandingTime: sums.standing,
+			Quickest: s.Quickest(), Gaps: t.network.Gaps(s.conn),
 		}
 		if s.Margin() > traffic.Quickest+time.Millisecond { // otherwise the kernel has nothing to explain, and asking it costs
-			traffic.QueueWait, traffic.Gaps = t.network.QueueWait(s.conn), t.network.Gaps(s.conn)
+			traffic.QueueWait = t.network.QueueWait(s.conn)
 		}
 		sessions = append(sessions, traffic)
 	}

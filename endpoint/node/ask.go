@@ -37,8 +37,11 @@ const TopicStatus = "status"
 // TopicLookup asks whichever gateway is at an address about a request.
 const TopicLookup = "lookup"
 
+// TopicTime asks whichever process is at an address where its time goes.
+const TopicTime = "time"
+
 // topicsForAnyone need not name the process that they are meant for.
-var topicsForAnyone = []string{TopicStatus, TopicLookup, TopicInvitation}
+var topicsForAnyone = []string{TopicStatus, TopicLookup, TopicTime, TopicInvitation}
 
 type answer struct {
 	Error string `json:"error,omitempty"`

@@ -61,5 +61,8 @@ func (e *engine) judge(now activity) error {
 	return nil
 }
 
+// Processes returns the ids of the engine's processes, so that their CPU and memory count as the stage's.
+func (e *engine) Processes() []int { return e.conn.processes() }
+
 // Abandon implements [model.Freezable].
 func (e *engine) Abandon(cause error) { _ = e.conn.lose(cause) }

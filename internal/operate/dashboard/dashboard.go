@@ -1,5 +1,5 @@
-// Package dashboard is the live page: whether the cluster is well, its fleet, its incidents, the
-// wait between tokens, and boxes to look up a request and to send a prompt. The page is the files in
+// Package dashboard is the live page: whether the cluster is well, its fleet, its incidents, where
+// its time goes, and boxes to look up a request and to send a prompt. The page is the files in
 // web/, which need no build step and nothing from outside. It polls /live/state once a second.
 //
 // Any gateway shows the whole cluster. Each records what it sees itself, and asks the others for
@@ -64,6 +64,7 @@ type Dashboard struct {
 	recorder  *chronicle.Recorder
 	sampler   sampler
 	view      view
+	surveyor  surveyor
 	started   atomic.Bool
 
 	stopFiles    context.CancelFunc
@@ -160,6 +161,9 @@ func (d *Dashboard) Status() ([]byte, error) {
 }
 
 func (d *Dashboard) serveState(w http.ResponseWriter, r *http.Request) {
+	if !r.URL.Query().Has("hidden") { // a tab in the background shows only the verdict
+		d.surveyor.lookedAt.Store(time.Now().UnixNano())
+	}
 	w.Header().Set("Content-Type", "application/json")
 	_, _ = w.Write(d.encodedState(context.WithoutCancel(r.Context()))) // other viewers share the answer, and this one may have left
 }

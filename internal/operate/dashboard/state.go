@@ -12,6 +12,7 @@ import (
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/jury"
+	"fernhollow.example/baton/internal/operate/breakdown"
 	"fernhollow.example/baton/internal/operate/chronicle"
 	"fernhollow.example/baton/internal/operate/control"
 	"fernhollow.example/baton/internal/operate/status"
@@ -36,6 +37,8 @@ type state struct {
 	TokensPerSecond uint64               `json:"tokensPerSecond"`
 	Seconds         []second             `json:"seconds"`
 	Incidents       []chronicle.Incident `json:"incidents"`
+	// Time is nil until the processes have been asked.
+	Time *breakdown.Breakdown `json:"time"`
 }
 
 // gatherAwake keeps the gateway's own pause out of the state. A pause runs out every time limit, and
@@ -72,6 +75,7 @@ func (d *Dashboard) gather(ctx context.Context) state {
 	s.markExited(slices.DeleteFunc(gateway.Holders(), func(h baton.HolderView) bool { return d.chronicle.Drained(h.Name, h.Epoch) }))
 	s.addMissing(d.chronicle.Missing())
 	s.addConditions(conditions)
+	s.Time = d.surveyor.latest(d.config.Node.Transport, s.Cluster, s.Model)
 	s.Verdict = judge(s, conditions)
 	return s
 }

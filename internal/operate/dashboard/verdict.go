@@ -17,6 +17,7 @@ const harmSeconds = 10
 // verdict is the line at the top of the page.
 type verdict struct {
 	// Level is down if no request can be served, and degraded if anything needs an operator.
+	// Otherwise it is slowed if something holds tokens up, or else healthy.
 	Level string `json:"level"`
 	// Reasons has the worst first.
 	Reasons []string `json:"reasons"`
@@ -47,6 +48,8 @@ func judge(s state, conditions map[string]*condition) verdict {
 		return verdict{"down", reasons}
 	case len(reasons) > 0:
 		return verdict{"degraded", reasons}
+	case s.Time != nil && len(s.Time.Findings) > 0:
+		return verdict{"slowed", []string{"requests are accepted and nothing is missing, but tokens are held up"}}
 	}
 	return verdict{"healthy", []string{"requests are accepted, and nothing is missing"}}
 }

@@ -15,6 +15,7 @@ func Stage(stage *baton.Stage, config baton.StageConfig, version string) http.Ha
 		stats := stage.Stats()
 		s.node(stage.Name(), version, stats.Node, stats.Fenced)
 		s.model(config.Model.Spec())
+		s.timesheet(stage.Timesheet())
 		s.add("stage_busy_seconds_total", "Time spent in the model.", stats.Busy.Seconds())
 		s.add("stage_batches_total", "Calls of the model.", float64(stats.Batches))
 		s.split("stage_positions_total", "Positions by how the stage got their state. Only a step is new work.", "kind", map[string]uint64{

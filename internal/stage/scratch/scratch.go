@@ -34,6 +34,7 @@ type File struct {
 	mu       sync.Mutex
 	answers  []func(now clock.Time) // of reads that have ended
 	answered int                    // bytes
+	reading  reading
 }
 
 // lane is jobs that one goroutine does in order. The store bounds how many there are.
@@ -107,7 +108,9 @@ func (f *File) Close() { _ = f.file.Close() } // nothing in it is wanted
 // Read overlaps with other reads, since a disk on a network takes far longer to answer than to send.
 func (f *File) Read(t *store.Transfer, done func(now clock.Time)) {
 	go func() {
+		f.countReads(1)
 		_, t.Err = f.file.ReadAt(t.Bytes, t.Offset)
+		f.countReads(-1)
 		f.secrecy.open(t.Offset, t.Bytes)
 		f.mu.Lock()
 		defer f.mu.Unlock()

@@ -29,11 +29,12 @@ type Worker struct {
 
 // driver runs one of a holder's jobs, again and again.
 type driver struct {
-	holder  *holder.Holder
-	hasWork func(clock.Time) bool
-	next    func(clock.Time) (job *holder.Job, tick bool)
-	idle    bool // guarded by the node's lock
-	wake    chan struct{}
+	holder   *holder.Holder
+	hasWork  func(clock.Time) bool
+	next     func(clock.Time) (job *holder.Job, tick bool)
+	idle     bool // guarded by the node's lock
+	wake     chan struct{}
+	appetite appetite
 }
 
 // New returns a worker that runs nothing until Compute.
@@ -87,6 +88,7 @@ func (d *driver) drive(n *node.Node, engine model.Engine) {
 		var tick bool
 		n.Inspect(func(now clock.Time) {
 			job, tick = d.next(now)
+			d.appetite.now = now
 			d.idle = job == nil
 		})
 		if tick {
@@ -115,7 +117,7 @@ func (d *driver) run(n *node.Node, engine model.Engine, job *holder.Job, turns *
 		job.Prepare(engine)
 		n.Inspect(func(now clock.Time) { d.holder.Begin(job, now) })
 	}
-	job.Run(engine)
+	d.appetite.run(job, engine)
 	more := false
 	finish := func(now clock.Time) {
 		d.holder.Finish(job, now)

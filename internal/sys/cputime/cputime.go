@@ -21,12 +21,17 @@ type Times struct {
 
 // Read returns the present totals. It takes some microseconds, and is safe for concurrent use.
 func Read() Times {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it cannot fail
-	ran := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	ran := Ran()
 	times := readRunQueue(ran)
 	times.Ran, times.FirstCore = ran, firstCore()
 	return times
+}
+
+// Ran is [Times.Ran] alone, for one system call.
+func Ran() time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it cannot fail
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // Since returns what has been added to earlier totals.

@@ -3,6 +3,7 @@
 
 import { withToken } from "./api.js";
 import { duration, element, fill, find, number } from "./dom.js";
+import { findingsByName } from "./findings.js";
 import { loadOf, wordFor } from "./fleet.js";
 import { promisedWait } from "./waits.js";
 
@@ -41,7 +42,8 @@ export function showFigures(state, { serving, expected }) {
 }
 
 /** @param {State} state */
-export function showControlPlane({ cluster, stale }) {
+export function showControlPlane({ cluster, stale, time }) {
+  const findings = findingsByName(time);
   /**
    * @param {Node | string} name
    * @param {string} state
@@ -52,7 +54,7 @@ export function showControlPlane({ cluster, stale }) {
   const gateways = cluster.gateways.map(({ name, state, live, host = "?", url = "" }) => {
     const link = element("a", "", name);
     if (/^https?:\/\//.test(url)) link.href = url;
-    return chip(link, state, state === "gone" ? `was on ${host}` : loadOf(stale ? undefined : live));
+    return chip(link, state === "serving" && findings.has(name) ? "slowed" : state, state === "gone" ? `was on ${host}` : loadOf(stale ? undefined : live));
   });
   const members = cluster.directories.map(({ name, state, leader }) => chip(name, state, leader ? "leader" : "member"));
   fill(control, [...gateways, ...members]);

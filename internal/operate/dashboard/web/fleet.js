@@ -1,8 +1,10 @@
 // Replicas by stages. A small fleet gets a card for each process. A larger one gets a map with a
 // column for each replica, and words only for the process under the pointer and those in trouble.
-/** @import { Holder, State } from "./types.js" */
+/** @import { Finding, Holder, Row, State } from "./types.js" */
 
-import { counted, element, fill, find, folded } from "./dom.js";
+import { counted, element, fill, find, folded, keys } from "./dom.js";
+import { findingsByName } from "./findings.js";
+import { useBar, usesInWords } from "./uses.js";
 
 /**
  * @typedef {object} Place One stage of one replica.
@@ -10,6 +12,8 @@ import { counted, element, fill, find, folded } from "./dom.js";
  * @property {string} state A process's state, or "vacant" if none is expected.
  * @property {number} [live] Unknown while the directory does not answer.
  * @property {Holder} [holder]
+ * @property {Row} [time] What its holder has been doing.
+ * @property {Finding} [finding] One that names its holder.
  * @property {Holder} [newcomer] The process that is taking the name over.
  */
 
@@ -28,7 +32,7 @@ let route = [];
 let [layoutKey, chosen] = ["", ""];
 
 /** @param {string} state */
-export const wordFor = (state) => (state === "gone" ? "missing" : state);
+export const wordFor = (state) => ({ gone: "missing", slowed: "slow" })[state] ?? state;
 
 /** @param {string} name A holder's, which may be a guest's. */
 const placeOf = (name) => name.replace(/\/guest-[^/]*$/, "");
@@ -37,7 +41,8 @@ const placeOf = (name) => name.replace(/\/guest-[^/]*$/, "");
  * @param {State} state
  * @returns {{ replica: number, row: Place[] }[]}
  */
-function placesOf({ cluster, model, stages, stale }) {
+function placesOf({ cluster, model, stages, stale, time }) {
+  const [rows, findings] = [new Map(time?.processes.map((row) => [row.name, row])), findingsByName(time)];
   const holders = cluster.endpoints.filter((holder) => holder.name.startsWith(`${model}/r`));
   const byName = Map.groupBy(holders, (holder) => holder.name);
   const byPlace = new Map(holders.map((holder) => [placeOf(holder.name), holder]));
@@ -47,7 +52,7 @@ function placesOf({ cluster, model, stages, stale }) {
       const name = `${model}/r${replica}/s${stage}`;
       const [holder, newcomer] = byName.get(name) ?? [byPlace.get(name)];
       const state = holder?.state === "serving" && holder.reason ? "doubted" : (holder?.state ?? "vacant");
-      return { name, holder, newcomer, state, live: stale ? undefined : holder?.live };
+      return { name, holder, newcomer, state, live: stale ? undefined : holder?.live, time: rows.get(holder?.name ?? ""), finding: findings.get(holder?.name ?? "") };
     }),
   }));
 }
@@ -72,7 +77,7 @@ function describe({ state, live, holder, newcomer }) {
 
 function showDetail() {
   const place = places.get(chosen);
-  fill(find("#detail", HTMLElement), place ? [element("b", "", place.name), ` ${describe(place)}`] : ["Point at a stage to see its holder."]);
+  fill(find("#detail", HTMLElement), place ? [element("b", "", place.name), ` ${describe(place)}`, place.time ? ` · ${usesInWords(place.time)}` : ""] : ["Point at a stage to see its holder."]);
 }
 
 /** @param {Place} place */
@@ -118,26 +123,33 @@ function layOut(replicas, stages, density) {
  * @param {Place} place
  * @param {string} density
  */
-function contentOf({ state, live, holder, newcomer }, density) {
+function contentOf({ state, live, holder, newcomer, time, finding }, density) {
   if (!holder) return density === "cards" ? [element("small", "", "vacant")] : [];
   if (density !== "cards") return [state === "gone" ? "×" : density === "numbers" ? String(live ?? "?") : state === "serving" ? "" : "!"];
   return [
     element("span", "quiet", element("b", "", String(live ?? "?")), element("span", "unit", " live")),
-    element("span", "state", newcomer ? "moving" : wordFor(state)),
+    element("span", "state", newcomer ? "moving" : state === "serving" && finding ? "slow" : wordFor(state)),
     element("small", "", holder.host ?? "?"),
     element("small", "process", element("span", "", `pid ${holder.pid}`), " ", element("span", "", termOf(holder))),
+    ...(time ? [useBar(time)] : []),
   ];
 }
 
 /** @param {number} busiest */
 function showLegend(busiest) {
-  const keys = { load: `0 to ${counted(busiest, "generation")}`, draining: "draining", doubted: "doubted", gone: "missing or unusable", routed: "your prompt" };
-  fill(find("#legend", HTMLElement), Object.entries(keys).map(([kind, text]) => element("span", `key ${kind}`, text)));
+  const words = { load: `0 to ${counted(busiest, "generation")}`, draining: "draining", doubted: "slow or doubted", gone: "missing or unusable", routed: "your prompt" };
+  fill(find("#legend", HTMLElement), keys(words));
 }
+
+/**
+ * What an operator has asked for comes last, so that a cordoned zone hides no fault.
+ * @param {Place} place
+ */
+const gravity = ({ state }) => (state === "gone" ? 3 : state === "doubted" ? 1 : ["cordoned", "draining", "joining"].includes(state) ? 0 : 2);
 
 /** @param {Place[]} troubled */
 function showExceptions(troubled) {
-  const worstFirst = troubled.toSorted((a, b) => Number(b.state === "gone") - Number(a.state === "gone"));
+  const worstFirst = troubled.toSorted((a, b) => gravity(b) - gravity(a));
   const rows = worstFirst.map((place) => element("li", `key ${place.state}`, element("b", "", place.name), ` ${describe(place)}`));
   const rest = rows.splice(most.exceptions);
   if (rest.length) rows.push(element("li", "", folded("exceptions", `and ${rest.length} more`, element("ul", "", ...rest))));
@@ -172,7 +184,7 @@ export function showFleet(state) {
   for (const place of all) {
     const cell = cells.get(place.name);
     if (!cell) continue;
-    cell.className = `cell ${place.state}`;
+    cell.className = `cell ${place.state}${place.state === "serving" && place.finding ? " slowed" : ""}`;
     cell.ariaLabel = `${place.name}: ${describe(place)}`;
     cell.style.setProperty("--load", String((place.live ?? 0) / busiest));
     fill(cell, contentOf(place, density));

@@ -4,10 +4,13 @@
 import { Locked, adoptToken, call, explain, hasToken, setToken } from "./api.js";
 import { find } from "./dom.js";
 import { showControlPlane, showFigures } from "./figures.js";
+import { showFindings } from "./findings.js";
 import { showFleet } from "./fleet.js";
 import { showIncidents } from "./incidents.js";
 import { startLookupBox } from "./lookup.js";
+import { showPhases } from "./phases.js";
 import { startPromptBox } from "./prompt.js";
+import { showUses } from "./uses.js";
 import { showVerdict } from "./verdict.js";
 import { showWaits } from "./waits.js";
 
@@ -34,16 +37,19 @@ function show(state) {
   hasOthers = state.cluster.gateways.some(({ name, url }) => name !== state.gateway && url);
   showProblem("");
   showVerdict(state.verdict, state.missing);
+  showFindings(state);
   showFigures(state, showFleet(state));
   showControlPlane(state);
   showWaits(state);
+  showPhases(state);
+  showUses(state);
   showIncidents(state);
 }
 
 async function refresh() {
   try {
     if (!hasToken()) throw new Locked("");
-    const reply = await call("live/state", { signal: AbortSignal.timeout(patienceMilliseconds) });
+    const reply = await call(document.hidden ? "live/state?hidden" : "live/state", { signal: AbortSignal.timeout(patienceMilliseconds) });
     show(/** @type {State} */ (await reply.json()));
   } catch (error) {
     if (error instanceof Locked) {

@@ -47,6 +47,42 @@ export interface Story {
   partial: boolean;
 }
 
+export interface Spread {
+  typical: number;
+  slowest: number;
+}
+
+export interface Row {
+  name: string;
+  processes?: number;
+  shares: Record<string, number>;
+  phases?: Record<string, Spread>;
+  engine_cores?: number;
+  engine_bytes?: number;
+}
+
+export interface Finding {
+  kind: string;
+  what: string;
+  evidence: string;
+  advice: string;
+  names: string[];
+}
+
+export interface Breakdown {
+  heard: number;
+  running: number;
+  findings: Finding[];
+  summary: string;
+  room: { load: string; loss: string; short: boolean; exposed: boolean };
+  token: Spread;
+  first_token: Spread;
+  stages: Row[];
+  machines: Row[];
+  processes: Row[];
+  links: { ends: [string, string]; round_trip: number; bytes_per_second: number }[];
+}
+
 export interface State {
   now: number;
   gateway: string;
@@ -64,6 +100,7 @@ export interface State {
   tokensPerSecond: number;
   seconds: Second[];
   incidents: Incident[];
+  time: Breakdown | null;
 }
 
 export interface Progress {
