@@ -100,3 +100,34 @@ func TestLivePageLooksUpItsOwnLabelAndHasOneTimeZone(t *testing.T) {
 	}
 	page.fitsEveryScreen("zone")
 }
+
+func TestLivePageListsCrashesInAnOutageAsTheyHappen(t *testing.T) {
+	r, page := watchedRig(t, shape{directories: 1, gatewayFlags: calm})
+	awaitLosses := func(name string, count int) {
+		page.await(fmt.Sprintf(`$$("#incidents li").filter((row) => row.innerText.includes("Lost %s on rack-7")).length === %d`, name, count))
+	}
+	victim := stageName(0, 1)
+	r.awaitJuries()
+	time.Sleep(3 * time.Second) // a gateway saves its view every two
+	r.outage(func() {
+		r.kill("directory/0", victim)
+		page.awaitIncident("Lost " + victim + " on rack-7: it exited")
+		r.start(victim)
+		page.await(`$('.serving[data-name="fake/r0/s1"]')?.innerText.includes("guest")`)
+		time.Sleep(2 * time.Second) // or the two would be one incident
+		r.kill(victim)
+		awaitLosses(victim, 2)
+		for crashes := 1; crashes <= 2; crashes++ {
+			time.Sleep(time.Second) // it saves its incidents twice a second
+			r.kill("gateway/0")
+			page.awaitVerdict("Unknown")
+			r.start("gateway/0")
+			awaitLosses("gateway/0", crashes)
+			awaitLosses(victim, 2)
+		}
+		r.start("directory/0", victim)
+		page.awaitVerdict("Healthy")
+		awaitLosses("gateway/0", 2)
+		awaitLosses(victim, 2)
+	})
+}

@@ -313,6 +313,8 @@ func (d *Detector) decide(h *Holder, now clock.Time) {
 
 func (d *Detector) verdict(h *Holder, now clock.Time) (Verdict, string) {
 	switch {
+	case (h.Delisted || h.exited) && h.draining:
+		return Gone, "it was draining"
 	case h.Delisted || h.exited:
 		return Gone, "it exited"
 	case h.HeardAt == 0:

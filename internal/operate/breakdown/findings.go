@@ -38,7 +38,14 @@ type Finding struct {
 	cost time.Duration
 }
 
+func (f *fleet) tokens() uint64 {
+	return f.gateways.phases[timesheet.Whole].Count() + f.gateways.phases[timesheet.FirstWhole].Count()
+}
+
 func (f *fleet) findings(links []link) []Finding {
+	if f.tokens() < leastSamples { // with no work, nothing is held up
+		return []Finding{}
+	}
 	findings := slices.Concat(
 		f.heldBack(timesheet.Core, Finding{Kind: "cpu", What: "starved of CPU", Advice: "Look for other work on those cores, a CPU quota, or a host that withholds CPU"}, "waiting for a core"),
 		f.heldBack(timesheet.Disk, Finding{Kind: "disk", What: "held up by the disk", Advice: "Put --store on a faster disk, or give more --memory"}, "waiting for stored state"),
@@ -170,6 +177,9 @@ func (f *fleet) slowEngines(explained map[string]bool) (findings []Finding) {
 
 // slowStages compares each stage with the others, without the processes that have a finding of their own.
 func (f *fleet) slowStages(explained map[string]bool) (findings []Finding) {
+	if 2*len(explained) > len(f.members) { // a trouble that most have must not hide one stage's
+		explained = nil
+	}
 	teams, stays := map[int]*team{}, []time.Duration{}
 	for stage := range f.stages {
 		if t, _ := split(f.stages[stage].members, func(m member) bool { return !explained[m.Name] }); t.phases[timesheet.Compute].Count() >= leastSamples {
@@ -201,7 +211,7 @@ func (t *team) turn() time.Duration {
 
 // summary is for a fleet in which nothing stands out.
 func (f *fleet) summary() string {
-	if f.gateways.phases[timesheet.Whole].Count()+f.gateways.phases[timesheet.FirstWhole].Count() == 0 {
+	if f.tokens() == 0 {
 		return "No token was generated in the last seconds"
 	}
 	name, busiest := "the gateways' part", f.gateways.working()

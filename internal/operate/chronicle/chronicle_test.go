@@ -171,7 +171,7 @@ func TestAStoppedPulseIsOneCrash(t *testing.T) {
 	for _, name := range []string{"gateway/0", "gateway/1"} {
 		g := newGateway(0)
 		for _, streams := range []int{1000, 60} {
-			if err := g.writePulse(filepath.Join(dir, g.clusterPrefix()+filepath.Base(name)+pulseSuffix), name, streams); err != nil {
+			if err := g.writePulse(filepath.Join(dir, g.clusterPrefix()+filepath.Base(name)+pulseSuffix), Subject{Name: name, Host: "rack-1"}, streams); err != nil {
 				t.Fatal(err)
 			}
 		}

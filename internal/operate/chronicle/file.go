@@ -1,6 +1,7 @@
 package chronicle
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -32,9 +33,16 @@ var ownFile = regexp.MustCompile(`^` + filePrefix + `[0-9a-f]{1,16}-(gateway-\d+
 // SetLocation has incidents outlast the incarnations of the directory at a location. It must come before Keep.
 func (c *Chronicle) SetLocation(location string) { c.location = location }
 
+// RecallIncarnation is for a gateway that starts while the directory is away, and takes it from a saved view.
+func (c *Chronicle) RecallIncarnation(incarnation uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.incarnation = cmp.Or(c.incarnation, incarnation)
+}
+
 // Keep merges in the files that the cluster's gateways left in a folder, and then keeps this
-// gateway's file up to date until ctx ends, when it saves what is left. It must come after the first Apply. A bad disk costs
-// only the files.
+// gateway's file up to date until ctx ends, when it saves what is left. A bad disk costs only the files.
+// Before the first Apply it takes only their incidents, since nothing says which of their processes still run.
 func (c *Chronicle) Keep(ctx context.Context, dir, gateway string, logger *slog.Logger) {
 	if err := c.load(dir, time.Now()); err != nil {
 		logger.Warn("the live page has lost some of its past", "dir", dir, "error", err)
@@ -143,8 +151,17 @@ func (c *Chronicle) loadFile(path string, savedAt, now time.Time) ([]Tenant, err
 	if err != nil {
 		return nil, err
 	}
-	c.Merge(excerpt.afterItsGateway(savedAt, c.drains), now)
+	if excerpt = excerpt.afterItsGateway(savedAt, c.drains); !c.hasListing() {
+		excerpt.Tenants = nil
+	}
+	c.Merge(excerpt, now)
 	return excerpt.Tenants, nil
+}
+
+func (c *Chronicle) hasListing() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.foundAt.IsZero()
 }
 
 // loadEarlierIncarnation takes only the events, since the directory has forgotten the processes. It passes over another cluster's file.

@@ -183,6 +183,9 @@ func (g group) incident() Incident {
 		incident.Names = namesOf(subjects)
 	}
 	incident.Title = title(incident, status.Listed(distinct(gateways)), subjects)
+	if incident.Why == cordoned { // the title has said so
+		incident.Why = ""
+	}
 	return incident
 }
 
@@ -248,6 +251,9 @@ func title(incident Incident, gateways string, subjects []Subject) string {
 	case Failover:
 		return "Failover from " + describe(subjects, "stages")
 	case Drain:
+		if incident.Why == cordoned {
+			return "Cordon of " + describe(subjects, "stages")
+		}
 		return "Drain of " + describe(subjects, "stages")
 	case Rebalancing:
 		return "Rebalancing"

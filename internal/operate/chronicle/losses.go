@@ -1,11 +1,15 @@
 package chronicle
 
 import (
+	"cmp"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/roster"
 )
 
@@ -17,6 +21,7 @@ type ailment struct {
 	term   uint64
 	reason string
 	since  time.Time
+	told   bool // an event has its exit
 }
 
 // Watch takes the gateway's present view of the stages.
@@ -24,20 +29,49 @@ func (r *Recorder) Watch(holders []baton.HolderView, at time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, holder := range holders {
-		name := roster.PublicName(holder.Name)
-		r.listedAt[name] = at
-		switch known, found := r.ailments[name]; holder.State {
+		r.listedAt[roster.PublicName(holder.Name)] = at
+		switch known, found := r.ailments[holder.Name]; holder.State {
 		case "serving", "slow":
-			r.ailments[name] = ailment{term: holder.Epoch}
+			r.ailments[holder.Name] = ailment{term: holder.Epoch}
 		case "gone", "unreachable", "broken":
-			if found && known.term == holder.Epoch && known.since.IsZero() {
-				r.ailments[name] = ailment{holder.Epoch, holder.Reason, at}
-				if holder.Reason == exited {
-					r.chronicle.noteExit(name, holder.Epoch, at)
-				}
+			if found && known.term == holder.Epoch {
+				r.ailments[holder.Name] = r.ails(holder, known, at)
 			}
 		}
 	}
+	maps.DeleteFunc(r.ailments, func(name string, _ ailment) bool { // a guest's name is never used again
+		return name != jury.RealName(name) && !slices.ContainsFunc(holders, func(h baton.HolderView) bool { return h.Name == name })
+	})
+}
+
+// ails records an exit at once if no lease's end will tell of it soon: a guest's, or any while the directory is away.
+func (r *Recorder) ails(holder baton.HolderView, known ailment, at time.Time) ailment {
+	if known.since.IsZero() {
+		if known.reason, known.since = holder.Reason, at; holder.Reason == exited {
+			r.chronicle.noteExit(holder.Name, holder.Epoch, at)
+		}
+	}
+	isGuest := holder.Name != jury.RealName(holder.Name)
+	if known.reason == exited && !known.told && (isGuest || r.noDirectory) && !r.chronicle.Drained(holder.Name, holder.Epoch) {
+		subject := r.chronicle.subject(baton.Placement{Name: holder.Name, Epoch: holder.Epoch})
+		subject.Host = cmp.Or(holder.Host, subject.Host)
+		r.involve(StageLost, exited, subject, known.since).heardAt, known.told = at, true
+	}
+	return known
+}
+
+// Exited reports whether the gateway has seen the holder of a name under an epoch exit, with no drain.
+func (r *Recorder) Exited(name string, epoch uint64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.ailments[name].term == epoch && r.ailments[name].reason == exited
+}
+
+// SetNoDirectory says whether the gateway is serving without the directory.
+func (r *Recorder) SetNoDirectory(none bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.noDirectory = none
 }
 
 // SetDivided says whether the fleet has several cells. A stage's loss is then left to the gateways of its own.

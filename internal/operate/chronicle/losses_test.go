@@ -187,7 +187,7 @@ func TestAMembersAbsenceIsOneIncident(t *testing.T) {
 func TestAPulseDatesACrashThatTheDirectoryTellsOfLate(t *testing.T) {
 	dir, g := t.TempDir(), newGateway(0)
 	path := filepath.Join(dir, g.clusterPrefix()+"crashed"+pulseSuffix)
-	if err := errors.Join(g.writePulse(path, "gateway/1", 60), os.Chtimes(path, at(1), at(1))); err != nil {
+	if err := errors.Join(g.writePulse(path, Subject{Name: "gateway/1", Host: "rack-1"}, 60), os.Chtimes(path, at(1), at(1))); err != nil {
 		t.Fatal(err)
 	}
 	if !g.findStoppedPulses(dir, at(25)) {
@@ -201,4 +201,34 @@ func TestAPulseDatesACrashThatTheDirectoryTellsOfLate(t *testing.T) {
 	if got := g.Incidents(); len(got) != 1 || got[0].At > at(2).UnixMilli() {
 		t.Errorf("it crashed at %d, and the incidents are %+v", at(1).UnixMilli(), got)
 	}
+}
+
+func TestCrashesInAnOutageAreListedAtOnceAndOnlyOnce(t *testing.T) {
+	g := newGateway(0)
+	g.finds("a", 1, "gone", exited, 1)
+	g.finds("b", 2, "gone", "it was draining", 1)
+	g.SetNoDirectory(true) // which takes a moment to be sure of
+	g.Watch([]baton.HolderView{{Name: "a", Epoch: 1, State: "gone", Reason: exited}, {Name: "b", Epoch: 2, State: "gone"}}, at(2))
+	g.second(3, 0, 0)
+	g.expectIncidents(t, "Lost a on rack-1: it exited {}")
+
+	g.Watch([]baton.HolderView{{Name: "a/guest-1", State: "serving"}}, at(4))
+	g.Watch([]baton.HolderView{{Name: "a/guest-1", Host: "rack-1", State: "gone", Reason: exited}}, at(20))
+	for end := 21.0; end < 200; end += 10 {
+		g.second(end, 0, 0)
+	}
+	g.sees(200, gone("a"))
+	g.second(201, 0, 0)
+	g.expectIncidents(t, "Lost a on rack-1: it exited {}", "Lost a on rack-1: it exited {}")
+	if incidents := g.Incidents(); incidents[1].Began != at(1).UnixMilli() {
+		t.Errorf("the first crash is dated %d ms late", incidents[1].Began-at(1).UnixMilli())
+	}
+}
+
+func TestACordonIsNotFiledAsADrain(t *testing.T) {
+	g := newGateway(0)
+	g.Move("a", "it was cordoned", at(0))
+	g.Move("b", "it was draining", at(0.1))
+	g.second(1, 0, 0)
+	g.expectIncidents(t, "Drain of b on rack-1:  {moves:1}", "Cordon of a on rack-1:  {moves:1}")
 }

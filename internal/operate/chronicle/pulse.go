@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/jury"
 )
 
 // A gateway that crashes may have no other to see it. So each rewrites a small file while it runs,
@@ -30,8 +31,8 @@ type pulse struct {
 }
 
 // Pulse writes a gateway's pulse until ctx ends, and then removes it. It must come after the first
-// Apply. gateway gives its present name and the number of its streams.
-func (c *Chronicle) Pulse(ctx context.Context, dir string, gateway func() (name string, streams int)) {
+// Apply or RecallIncarnation. gateway gives its present name and the number of its streams.
+func (c *Chronicle) Pulse(ctx context.Context, dir, host string, gateway func() (name string, streams int)) {
 	path := filepath.Join(dir, fmt.Sprint(c.clusterPrefix(), time.Now().UnixNano(), "-", os.Getpid(), pulseSuffix))
 	defer os.Remove(path)
 	c.findStoppedPulses(dir, time.Now())
@@ -45,7 +46,7 @@ func (c *Chronicle) Pulse(ctx context.Context, dir string, gateway func() (name 
 	}()
 	for ticks := time.Tick(pulseInterval); ctx.Err() == nil; {
 		name, streams := gateway()
-		_ = c.writePulse(path, name, streams) // Keep warns of a bad disk
+		_ = c.writePulse(path, Subject{Name: name, Host: host}, streams) // Keep warns of a bad disk
 		select {
 		case <-ticks:
 		case <-ctx.Done():
@@ -54,14 +55,15 @@ func (c *Chronicle) Pulse(ctx context.Context, dir string, gateway func() (name 
 }
 
 // writePulse overwrites in place, so that the file is never empty. Readers ignore what is left of a longer one.
-func (c *Chronicle) writePulse(path, name string, streams int) error {
-	tenant := c.tenant(name)
+func (c *Chronicle) writePulse(path string, gateway Subject, streams int) error {
+	epoch := c.tenant(gateway.Name).Epoch // a guest has none
+	gateway.Name = jury.RealName(gateway.Name)
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	return json.NewEncoder(file).Encode(pulse{Subject{Name: name, Host: tenant.Host}, tenant.Epoch, streams})
+	return json.NewEncoder(file).Encode(pulse{gateway, epoch, streams})
 }
 
 // findStoppedPulses records the loss of each gateway whose pulse and lease have both ended. It reports whether
@@ -77,7 +79,7 @@ func (c *Chronicle) findStoppedPulses(dir string, now time.Time) (awaitsLease bo
 		if err != nil || now.Sub(at) < pulseTimeout {
 			continue
 		}
-		if holder := c.tenant(last.Name); holder.Epoch == last.Epoch && !holder.departed() {
+		if holder := c.tenant(last.Name); holder.Name != "" && holder.Epoch == last.Epoch && !holder.departed() {
 			awaitsLease = true
 			continue
 		}

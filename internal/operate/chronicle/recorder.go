@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/roster"
 )
 
@@ -17,6 +18,8 @@ const (
 	// those that come closer than this can have had one cause.
 	exitGap = 500 * time.Millisecond
 	exited  = "it exited"
+	// cordoned is the reason of a Drain that is a cordon. Earlier releases would take a new kind for a failure.
+	cordoned = "it was cordoned"
 	// rebalancingGap is longer, since rebalancing trickles.
 	rebalancingGap = 10 * time.Second
 	// PromisedWait is the longest wait for a token while a healthy peer exists.
@@ -30,11 +33,11 @@ type Recorder struct {
 
 	mu   sync.Mutex
 	open []*openEvent
-	// ailments has the stages that the gateway has had serving, by name.
+	// ailments has the stages that the gateway has had serving, by the names that they served under.
 	ailments map[string]ailment
 	// listedAt has when the gateway last listed each stage. If divided, it lists only its cell's.
-	listedAt map[string]time.Time
-	divided  bool
+	listedAt             map[string]time.Time
+	divided, noDirectory bool
 	// charged counts failures that moves have been charged with, and that no interval has had yet.
 	charged uint64
 }
@@ -61,8 +64,10 @@ func kindOfMove(reason string) (Kind, string) {
 	case "rebalancing", "it had no room", "it had freed the state", "a peer rebuilt it sooner", "its earlier holder still had the state",
 		"it lacked the state to resume", "its state went to a resume of the request", "its state had diverged in an earlier stream":
 		return Rebalancing, ""
-	case "it was draining", "it was cordoned", "its drain timed out":
+	case "it was draining", "its drain timed out":
 		return Drain, ""
+	case cordoned:
+		return Drain, cordoned
 	}
 	return Failover, reason
 }
@@ -148,7 +153,7 @@ func (r *Recorder) Returns(serving func() []string, at time.Time) {
 		for _, name := range serving() {
 			i, named := event.named[roster.PublicName(name)]
 			// A newcomer that is taking the name over is another process, unless the trouble was its own.
-			if named && event.Subjects[i].away() && (name == event.Subjects[i].Name || event.Subjects[i].Term == 0) {
+			if named && event.Subjects[i].away() && (jury.RealName(name) == event.Subjects[i].Name || event.Subjects[i].Term == 0) {
 				event.Subjects[i].BackAt, event.changed = at.UnixMilli(), true
 			}
 		}

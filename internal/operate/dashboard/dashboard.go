@@ -7,18 +7,21 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"embed"
 	"encoding/json"
 	"errors"
 	"io/fs"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/operate/chronicle"
 	"fernhollow.example/baton/internal/operate/history"
 	"fernhollow.example/baton/internal/operate/metrics"
@@ -97,14 +100,19 @@ func (d *Dashboard) Start(ctx context.Context, config Config) http.Handler {
 	go d.watchForPauses(ctx)
 	go d.watchStages(ctx)
 
+	if clerk, ok := config.Node.Directory.(directory.Clerk); ok {
+		d.chronicle.SetLocation(clerk.Location())
+	}
 	var keeping context.Context
 	keeping, d.stopFiles = context.WithCancel(ctx)
+	unviewed, setViewed := context.WithCancel(keeping)
+	go d.keepFiles(keeping, unviewed)
+	go d.keepInTouch(ctx)
 	var viewed sync.Once
 	go config.Node.Directory.Watch(ctx, "", func(changes []directory.Change) {
 		d.apply(changes)
 		viewed.Do(func() {
-			go d.keepFiles(keeping)
-			go d.keepInTouch(ctx)
+			setViewed()
 			go d.watchMembers(ctx)
 		})
 	})
@@ -117,28 +125,45 @@ func (d *Dashboard) Start(ctx context.Context, config Config) http.Handler {
 	return mux
 }
 
-func (d *Dashboard) keepChronicle(ctx context.Context, gateway string) {
-	logger := d.config.Node.Logger
-	if store, ok := d.config.Node.Directory.(directory.DrainStore); ok {
-		drains, err := store.Drains(ctx)
-		if err != nil {
-			logger.Warn("the live page may take earlier drains for losses", "error", err)
+// keepFiles runs until ctx ends. unviewed ends with it, or once the directory has answered.
+func (d *Dashboard) keepFiles(ctx, unviewed context.Context) {
+	defer close(d.filesStopped)
+	if name := d.config.Gateway.Name(); name != jury.RealName(name) { // a guest may go without that answer for hours
+		for _, record := range d.config.Gateway.View() {
+			d.chronicle.RecallIncarnation(record.Epoch.Incarnation)
 		}
-		d.chronicle.RecallDrains(drains)
+		d.keepFilesAs(unviewed, name, func() {})
 	}
-	if clerk, ok := d.config.Node.Directory.(directory.Clerk); ok {
-		d.chronicle.SetLocation(clerk.Location())
+	if <-unviewed.Done(); ctx.Err() == nil {
+		d.keepFilesAs(ctx, d.config.Gateway.Name(), func() { d.recallDrains(ctx) })
 	}
-	d.chronicle.Keep(ctx, d.config.Dir, gateway, logger)
 }
 
-func (d *Dashboard) keepFiles(ctx context.Context) {
-	defer close(d.filesStopped)
+// keepFilesAs has the pulse begin at once, and the chronicle's file after prepare.
+func (d *Dashboard) keepFilesAs(ctx context.Context, name string, prepare func()) {
 	gateway := d.config.Gateway
 	var saving sync.WaitGroup
 	defer saving.Wait()
-	saving.Go(func() { d.keepChronicle(ctx, gateway.Name()) })
-	d.chronicle.Pulse(ctx, d.config.Dir, func() (string, int) { return gateway.Name(), gateway.Pulse().Live })
+	saving.Go(func() {
+		prepare()
+		d.chronicle.Keep(ctx, d.config.Dir, name, d.config.Node.Logger)
+	})
+	d.chronicle.Pulse(ctx, d.config.Dir, d.host(), func() (string, int) { return gateway.Name(), gateway.Pulse().Live })
+}
+
+func (d *Dashboard) host() string {
+	name, _ := os.Hostname() // as a node's default, which is empty if this fails
+	return cmp.Or(d.config.Node.Host, name)
+}
+
+func (d *Dashboard) recallDrains(ctx context.Context) {
+	if store, ok := d.config.Node.Directory.(directory.DrainStore); ok {
+		drains, err := store.Drains(ctx)
+		if err != nil {
+			d.config.Node.Logger.Warn("the live page may take earlier drains for losses", "error", err)
+		}
+		d.chronicle.RecallDrains(drains)
+	}
 }
 
 // Leave says that the gateway has stopped in good order. Otherwise the next one in its folder records a crash.

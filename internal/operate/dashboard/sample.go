@@ -129,6 +129,7 @@ func (d *Dashboard) sample(now time.Time) {
 	c.Name = gateway.Name()
 	holders := gateway.Holders()
 	d.recorder.SetDivided(stats.Cells > 1)
+	d.recorder.SetNoDirectory(ridesOutOutage(stats))
 	d.recorder.Watch(holders, now) // so that it knows of each return that is noted
 	d.recorder.Returns(func() []string { return servingStages(holders) }, now)
 	d.beat() // or a freeze that has just ended would not be charged with its wait

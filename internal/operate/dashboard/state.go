@@ -71,8 +71,11 @@ func (d *Dashboard) gather(ctx context.Context) state {
 		Cluster: report, Stale: err != nil, Missing: []string{}, Incidents: d.chronicle.Incidents(),
 	}
 	s.addGuests(gateway.View())
-	// A stage may have begun and ended its drain since the report was read.
-	s.markExited(slices.DeleteFunc(gateway.Holders(), func(h baton.HolderView) bool { return d.chronicle.Drained(h.Name, h.Epoch) }))
+	holders := gateway.Holders()
+	s.markExited(d.exitsAmong(holders))
+	if gateway.Stats().Node.LeaseLeft > 0 {
+		s.addDoubts(holders)
+	}
 	s.addMissing(d.chronicle.Missing())
 	s.addConditions(conditions)
 	s.Time = d.surveyor.latest(d.config.Node.Transport, s.Cluster, s.Model)
@@ -93,12 +96,7 @@ func (d *Dashboard) ownReport(members []status.Process) status.Report {
 	if stats.JuryLeft == 0 { // with no lease it can reach nobody, which says nothing of them
 		return report
 	}
-	troubled := map[string]baton.HolderView{}
-	for _, view := range gateway.Holders() {
-		if state := status.State(view.State); state == status.Unreachable || state == status.Broken {
-			troubled[view.Name] = view
-		}
-	}
+	troubled := troubledOf(gateway.Holders())
 	for i, row := range report.Endpoints {
 		if view, found := troubled[row.Name]; found {
 			report.Endpoints[i].State, report.Endpoints[i].Reason = status.State(view.State), view.Reason
@@ -127,20 +125,49 @@ func (s *state) addGuests(inUse []directory.Record) {
 	s.Cluster.Gateways = append(slices.DeleteFunc(s.Cluster.Gateways, isReplaced), unlisted.Gateways...)
 }
 
-// markExited shows a crash a whole lease before the directory does.
-func (s *state) markExited(views []baton.HolderView) {
-	exited := map[string]uint64{}
+// exitsAmong returns the test for a stage that has crashed. The gateway forgets one whose place a guest has taken, and its recorder does not.
+func (d *Dashboard) exitsAmong(views []baton.HolderView) func(status.Process) bool {
+	gone := map[string]uint64{}
 	for _, view := range views {
 		if view.State == string(status.Gone) {
-			exited[view.Name] = view.Epoch
+			gone[view.Name] = view.Epoch
 		}
 	}
+	return func(row status.Process) bool {
+		epoch, isGone := gone[row.Name]
+		exited := isGone && epoch == row.Epoch || d.recorder.Exited(row.Name, row.Epoch)
+		return exited && !d.chronicle.Drained(row.Name, row.Epoch) // it may have begun and ended its drain since the report was read
+	}
+}
+
+// markExited shows a crash a whole lease before the directory does.
+func (s *state) markExited(hasExited func(status.Process) bool) {
 	for i := range s.Cluster.Endpoints {
-		row := &s.Cluster.Endpoints[i]
-		if epoch, found := exited[row.Name]; found && epoch == row.Epoch && row.State != status.Draining {
+		if row := &s.Cluster.Endpoints[i]; hasExited(*row) && row.State != status.Draining {
 			row.State, row.Reason, row.Live = status.Gone, "", 0
 		}
 	}
+}
+
+// addDoubts has the gateway's own opinions count before the directory has them. One that has just come back has none.
+func (s *state) addDoubts(views []baton.HolderView) {
+	troubled := troubledOf(views)
+	for i := range s.Cluster.Endpoints {
+		row := &s.Cluster.Endpoints[i]
+		if view, found := troubled[row.Name]; found && view.Epoch == row.Epoch && row.State == status.Serving && row.Reason == "" {
+			row.Reason = status.Explained(view.State+" for "+s.Gateway, view.Reason)
+		}
+	}
+}
+
+func troubledOf(views []baton.HolderView) map[string]baton.HolderView {
+	troubled := map[string]baton.HolderView{}
+	for _, view := range views {
+		if state := status.State(view.State); state == status.Unreachable || state == status.Broken {
+			troubled[view.Name] = view
+		}
+	}
+	return troubled
 }
 
 func (s *state) addMissing(missing []chronicle.Tenant) {

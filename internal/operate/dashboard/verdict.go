@@ -51,7 +51,21 @@ func judge(s state, conditions map[string]*condition) verdict {
 	case s.Time != nil && len(s.Time.Findings) > 0:
 		return verdict{"slowed", []string{"requests are accepted and nothing is missing, but tokens are held up"}}
 	}
-	return verdict{"healthy", []string{"requests are accepted, and nothing is missing"}}
+	return verdict{"healthy", append([]string{"requests are accepted, and nothing is missing"}, earlierHarm(s)...)}
+}
+
+// earlierHarm explains a wait that the page's figures still show, and that no longer counts against the cluster.
+func earlierHarm(s state) []string {
+	var worst second
+	for _, sample := range s.Seconds {
+		if sample.Longest > worst.Longest {
+			worst = sample
+		}
+	}
+	if worst.Longest <= chronicle.PromisedWait.Seconds() {
+		return nil
+	}
+	return []string{fmt.Sprintf("a wait of %.0f s for a token ended %d s ago", worst.Longest, (s.Now-worst.At)/1000)}
 }
 
 // withoutAdvice leaves it to the members' cards to name a reset. One that starts before its peers names it too.

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/operate/breakdown"
 	"fernhollow.example/baton/internal/operate/chronicle"
 	"fernhollow.example/baton/internal/operate/status"
 )
@@ -12,6 +14,15 @@ func TestTheVerdictSaysHowBadItIsAndWhy(t *testing.T) {
 	type conditions = map[string]*condition
 	for want, spoil := range map[string]func(*state, conditions){
 		"healthy: requests are accepted, and nothing is missing": func(_ *state, c conditions) { c["gateway/1"].Draining = true },
+		"healthy: requests are accepted, and nothing is missing; a wait of 25 s for a token ended 40 s ago": func(s *state, c conditions) {
+			c["gateway/1"].Seconds = []second{{At: s.Now - 40_000, Longest: 24.8}}
+		},
+		"slowed: requests are accepted and nothing is missing, but tokens are held up": func(s *state, _ conditions) {
+			s.Time = &breakdown.Breakdown{Findings: []breakdown.Finding{{What: "Stage 0 is the bottleneck"}}}
+		},
+		"degraded: m/r1/s0 on b is unreachable for gateway/0 (why)": func(s *state, _ conditions) {
+			s.addDoubts([]baton.HolderView{{Name: "m/r1/s0", State: "unreachable", Reason: "why"}, {Name: "m/r0/s0", Epoch: 9, State: "broken"}})
+		},
 		"degraded: gateway/1 is unreachable (no answer to gateway/0)": func(_ *state, c conditions) {
 			c["gateway/1"] = nil
 		},

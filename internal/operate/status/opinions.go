@@ -67,6 +67,9 @@ func judgeStage(stage Process, gateways []judge) (State, string) {
 	case state == Broken || state != slow && len(critics) >= voters[cell]:
 		return state, cmp.Or(worst.Reason, "no gateway can use it")
 	}
+	if worst.Reason == "it is "+worst.State { // which would only repeat it
+		worst.Reason = ""
+	}
 	return Serving, Explained(fmt.Sprintf("%s for %s", worst.State, Listed(critics)), worst.Reason)
 }
 

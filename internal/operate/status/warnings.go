@@ -131,6 +131,8 @@ func (p Process) trouble() string {
 	switch {
 	case p.serves():
 		return p.Reason
+	case p.State == Cordoned && p.Reason != "": // that is not why it is cordoned
+		return "cordoned, and " + p.Reason
 	case p.Reason != "" || p.State == Unreachable || p.State == Lapsed:
 		return Explained(string(p.State), p.Reason)
 	}
@@ -178,8 +180,11 @@ func Listed(words []string) string {
 
 // Explained adds a reason to a statement, if there is one.
 func Explained(statement, reason string) string {
-	if reason == "" {
+	switch {
+	case reason == "":
 		return statement
+	case strings.Contains(reason, "("): // brackets in brackets are hard to read
+		return statement + ": " + reason
 	}
 	return statement + " (" + reason + ")"
 }

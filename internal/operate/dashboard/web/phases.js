@@ -34,7 +34,7 @@ function table(title, whole, rows, prefix) {
     ...columns.flatMap((column, i) => {
       const parts = partsOf(row, prefix, column);
       const pieces = parts.map(({ phase, text, seconds }) => ({ kind: `in-${phase}`, share: seconds / (scales[i] ?? 1), title: `${duration(seconds)} ${text}` }));
-      return [bar(pieces), element("span", "amount", duration(sum(parts)))];
+      return [element("span", "amount", duration(sum(parts))), bar(pieces)];
     }),
   ]);
   return [element("h3", "", title), element("span", ""), ...headings, ...lines];

@@ -40,7 +40,7 @@ function group(title, rows, most) {
 /** @param {Breakdown} time */
 function linkRows({ links }) {
   const rows = links.flatMap(({ ends, round_trip, bytes_per_second }) => [
-    element("span", "", ends.join(" ↔ ")),
+    element("span", "", ends[0] === ends[1] ? `within ${ends[0]}` : ends.join(" ↔ ")),
     element("span", "amount", duration(round_trip)),
     element("span", "amount quiet", `${size(bytes_per_second)}/s`),
   ]);
