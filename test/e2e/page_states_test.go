@@ -166,7 +166,7 @@ func TestLivePageDoesNotBlameAStageForTheGatewaysFreeze(t *testing.T) {
 	page.MustEval(`() => { window.titles = []; new MutationObserver(() => titles.push(document.title)).observe(document.querySelector("title"), { childList: true }) }`)
 	r.pause("gateway/0")
 	page.awaitIncident(`gateway/0 froze for [\d.]+ s.*longest wait [\d.]+ s`)
-	page.awaitVerdict("Healthy")
+	page.awaitVerdict("(Healthy|Slowed)") // the freeze is time without a core
 	page.await(`!/fake.r|stages|Lost/.test($("#incidents").innerText)`)
 	page.await(`titles.length > 0 && !titles.includes("baton · down")`)
 }

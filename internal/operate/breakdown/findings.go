@@ -61,7 +61,7 @@ func (f *fleet) findings(links []link) []Finding {
 		}
 	}
 	explain()
-	findings = slices.Concat(findings, f.slowLinks(links, explained), f.slowEngines(explained))
+	findings = slices.Concat(findings, f.slowLinks(links), f.slowEngines(explained))
 	explain()
 	findings = append(findings, f.slowStages(explained)...)
 	slices.SortStableFunc(findings, func(a, b Finding) int { return cmp.Compare(b.cost, a.cost) })
@@ -85,17 +85,15 @@ func namesOf(members []member) (names []string) {
 	return names
 }
 
-// split returns the members that pass a test, and the others.
-func split(members []member, test func(member) bool) (passed, others *team) {
-	passed, others = &team{}, &team{}
+// teamOf returns the members that pass a test.
+func teamOf(members []member, test func(member) bool) *team {
+	t := &team{}
 	for _, m := range members {
 		if test(m) {
-			passed.add(m)
-		} else {
-			others.add(m)
+			t.add(m)
 		}
 	}
-	return passed, others
+	return t
 }
 
 // stay is the mean time that a token spends in the team's processes.
@@ -109,16 +107,20 @@ func (t *team) working() float64 {
 	return t.spent.Share(timesheet.Model) + t.spent.Share(timesheet.Baton) + t.spent.Share(timesheet.Core)
 }
 
+func (m member) isHeldBack(use timesheet.Use) bool {
+	return m.sheet.Spent.Share(use) >= heldBack && m.sheet.Span > time.Second
+}
+
 // heldBack finds the processes that spend much of their time in one kind of wait.
 func (f *fleet) heldBack(use timesheet.Use, finding Finding, doing string) (findings []Finding) {
 	for _, plural := range []string{"gateways", "stages"} {
 		alike := slices.DeleteFunc(slices.Clone(f.members), func(m member) bool { return m.gateway != (plural == "gateways") })
-		held, others := split(alike, func(m member) bool { return m.sheet.Spent.Share(use) >= heldBack && m.sheet.Span > time.Second })
+		held := teamOf(alike, func(m member) bool { return m.isHeldBack(use) })
 		if len(held.members) == 0 {
 			continue
 		}
 		finding.cost, finding.Evidence = held.stay(), fmt.Sprintf("%s of the time goes to %s", percent(held.spent.Share(use)), doing)
-		if len(others.members) > 0 {
+		if others := teamOf(alike, func(m member) bool { return !m.isHeldBack(use) }); len(others.members) > 0 {
 			finding.Evidence += fmt.Sprintf(", against %s for the other %s", percent(others.spent.Share(use)), plural)
 		}
 		findings = append(findings, finding.about(held.members, plural))
@@ -127,7 +129,7 @@ func (f *fleet) heldBack(use timesheet.Use, finding Finding, doing string) (find
 }
 
 func (f *fleet) fullGateways() []Finding {
-	busy, _ := split(f.gateways.members, func(m member) bool { return m.sheet.Spent.Share(timesheet.Baton) >= full && m.sheet.Span > time.Second })
+	busy := teamOf(f.gateways.members, func(m member) bool { return m.sheet.Spent.Share(timesheet.Baton) >= full && m.sheet.Span > time.Second })
 	if len(busy.members) == 0 {
 		return nil
 	}
@@ -160,7 +162,7 @@ func (f *fleet) slowEngines(explained map[string]bool) (findings []Finding) {
 			}
 		}
 		usual := speed{median(calls), median(positions)}
-		slow, _ := split(members, func(m member) bool {
+		slow := teamOf(members, func(m member) bool {
 			s, known := m.speed()
 			return known && !explained[m.Name] && standsOut(s.call, usual.call) && s.position > usual.position
 		})
@@ -177,18 +179,22 @@ func (f *fleet) slowEngines(explained map[string]bool) (findings []Finding) {
 
 // slowStages compares each stage with the others, without the processes that have a finding of their own.
 func (f *fleet) slowStages(explained map[string]bool) (findings []Finding) {
-	if 2*len(explained) > len(f.members) { // a trouble that most have must not hide one stage's
-		explained = nil
-	}
-	teams, stays := map[int]*team{}, []time.Duration{}
+	var teams []*team
+	var stays []time.Duration
 	for stage := range f.stages {
-		if t, _ := split(f.stages[stage].members, func(m member) bool { return !explained[m.Name] }); t.phases[timesheet.Compute].Count() >= leastSamples {
-			teams[stage], stays = t, append(stays, t.turn())
+		t := teamOf(f.stages[stage].members, func(m member) bool { return !explained[m.Name] })
+		if len(t.members) == 0 {
+			t = &f.stages[stage]
+		}
+		if teams = append(teams, t); t.phases[timesheet.Compute].Count() >= leastSamples {
+			stays = append(stays, t.turn())
 		}
 	}
-	for stage := range f.stages {
-		t := teams[stage]
-		if t == nil || !standsOut(t.turn(), median(stays)) {
+	for stage, t := range teams {
+		if t.phases[timesheet.Compute].Count() < leastSamples || !standsOut(t.turn(), median(stays)) {
+			continue
+		}
+		if explained[t.members[0].Name] && 2*len(explained) <= len(f.members) { // but a trouble that most have must not hide one stage's
 			continue
 		}
 		advice := "More processes would not shorten that by much: it needs faster engines, or fewer layers"

@@ -35,15 +35,21 @@ type link struct {
 	bytesPerSecond float64
 }
 
+// links leaves out those of a starved process, which answers late however quick the network is.
 func (f *fleet) links(report status.Report) (links []link) {
 	byName := map[string]*status.Process{}
 	for _, p := range report.Nodes() {
 		byName[p.Name] = &p
 	}
 	for _, m := range f.members {
+		if m.isHeldBack(timesheet.Core) {
+			delete(byName, m.Name)
+		}
+	}
+	for _, m := range f.members {
 		for _, l := range m.sheet.Links {
-			if peer, listed := byName[l.Peer]; listed {
-				links = append(links, link{[2]*status.Process{&m.Process, peer}, l.RoundTrip, float64(l.Bytes) / m.sheet.Span.Seconds()})
+			if peer := byName[l.Peer]; peer != nil && byName[m.Name] != nil {
+				links = append(links, link{[2]*status.Process{byName[m.Name], peer}, l.RoundTrip, float64(l.Bytes) / m.sheet.Span.Seconds()})
 			}
 		}
 	}
@@ -136,11 +142,10 @@ func (l link) suspects() []suspect {
 }
 
 // slowLinks takes, again and again, the suspect that has the most slow links and the fewest quick ones.
-func (f *fleet) slowLinks(links []link, explained map[string]bool) (findings []Finding) {
+func (f *fleet) slowLinks(links []link) (findings []Finding) {
 	least := max(2*leastDelay, f.gateways.phases[timesheet.Whole].Quantile(0.5)/linkPart)
 	isSlow := func(l link) bool { return l.roundTrip >= least }
-	links = slices.DeleteFunc(slices.Clone(links), func(l link) bool { return explained[l.ends[0].Name] || explained[l.ends[1].Name] })
-	quick := slices.DeleteFunc(slices.Clone(links), isSlow)
+	links, quick := slices.Clone(links), slices.DeleteFunc(slices.Clone(links), isSlow)
 	for len(findings) < mostLinkFindings && len(links) > len(quick) {
 		culprit, found := likeliest(links, isSlow)
 		if !found {
