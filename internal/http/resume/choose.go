@@ -123,7 +123,7 @@ func (s *search) rank(g *gateway) rank {
 		return rankOtherProtocol
 	case g.state != unknown && !g.beat.Ready || g.silent():
 		return rankFull
-	case s.clock < g.shunnedUntil || g.lags:
+	case s.clock < g.shunnedUntil || g.lags || g.machine.inDoubt():
 		return rankShunned
 	case g.state == unknown && !s.resuming(): // its version may have no share
 		return rankShunned
@@ -131,10 +131,10 @@ func (s *search) rank(g *gateway) rank {
 	return rankReady
 }
 
-// mayBeSwamped reports whether a gateway's pulse may be late only for the crowd that this resume is part of.
-// The draining gateway that has sent the crowd away would keep what came back.
+// mayBeSwamped reports whether a gateway's pulse may be late only for the failover or the crowd that this resume is
+// part of. A draining gateway that has sent the crowd away would keep what came back, and a lost machine is no better.
 func (s *search) mayBeSwamped(g *gateway) bool {
-	return s.resuming() && s.lost.beat.Draining && g.state == beating && g.quiet <= s.freeze
+	return s.resuming() && (s.lost.beat.Draining || g.machine.answers()) && g.state == beating && g.quiet <= s.freeze
 }
 
 // compare puts the better gateway first. Resumes come in a crowd whose clients are all waiting, so
@@ -229,9 +229,6 @@ func (s *search) next(ctx context.Context) *connection {
 	g.asking.Add(1)
 	c := s.newConnection(ctx, g)
 	c.confinedTo = s.confine(g)
-	if s.resuming() {
-		g.crowdedUntil = s.clock + steadyTime
-	}
 	if s.left != nil && s.cell != "" {
 		c.cell = s.cell // its state stays where it is
 	}
