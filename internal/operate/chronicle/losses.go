@@ -52,10 +52,10 @@ func (r *Recorder) ails(holder baton.HolderView, known ailment, at time.Time) ai
 		}
 	}
 	isGuest := holder.Name != jury.RealName(holder.Name)
-	if known.reason == exited && !known.told && (isGuest || r.noDirectory) && !r.chronicle.Drained(holder.Name, holder.Epoch) {
+	if holder.Reason == exited && !known.told && (isGuest || r.noDirectory) && !r.chronicle.Drained(holder.Name, holder.Epoch) {
 		subject := r.chronicle.subject(baton.Placement{Name: holder.Name, Epoch: holder.Epoch})
 		subject.Host = cmp.Or(holder.Host, subject.Host)
-		r.involve(StageLost, exited, subject, known.since).heardAt, known.told = at, true
+		r.involve(StageLost, known.reason, subject, known.since).heardAt, known.told = at, true
 	}
 	return known
 }

@@ -28,6 +28,7 @@ func Gateway(config GatewayConfig) http.Handler {
 		stats := gateway.Stats()
 		s.node(gateway.Name(), config.Version, stats.Node, stats.Fenced)
 		s.model(gateway.Spec())
+		s.timesheet(gateway.Timesheet())
 		s.generations(stats.OwnerStats)
 		s.queue(stats.QueueStats)
 		s.needs(gateway.Needs())

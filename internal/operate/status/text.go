@@ -70,18 +70,18 @@ func (r Report) summarise(b *strings.Builder) {
 	fmt.Fprintf(b, "%s live; %s stages, %s gateways, %s directory members\n",
 		r.live(r.Gateways...), servingOf(r.Endpoints), servingOf(r.Gateways), members)
 	for _, place := range r.Controls.Cordons[:min(len(r.Controls.Cordons), warningRows)] {
-		fmt.Fprintf(b, "cordoned: %s\n", printable(place.String()))
+		fmt.Fprintf(b, "cordoned: %s\n", Printable(place.String()))
 	}
 	if more := len(r.Controls.Cordons) - warningRows; more > 0 {
 		fmt.Fprintf(b, "and %d more cordons; --json has all\n", more)
 	}
 	for _, version := range slices.Sorted(maps.Keys(r.Controls.Shares)) {
-		fmt.Fprintf(b, "share: %s=%g%%\n", printable(version), r.Controls.Shares[version])
+		fmt.Fprintf(b, "share: %s=%g%%\n", Printable(version), r.Controls.Shares[version])
 	}
 
 	warnings := r.Warnings()
 	for _, warning := range warnings[:min(len(warnings), warningRows)] {
-		fmt.Fprintf(b, "warning: %s\n", printable(warning))
+		fmt.Fprintf(b, "warning: %s\n", Printable(warning))
 	}
 	if more := len(warnings) - warningRows; more > 0 {
 		fmt.Fprintf(b, "and %d more warnings; --json has all\n", more)
@@ -103,7 +103,7 @@ func table[Row any](b *strings.Builder, heading string, rows []Row, cells func(R
 	for _, row := range rows {
 		var line []string
 		for _, cell := range cells(row) {
-			line = append(line, printable(fmt.Sprint(cell)))
+			line = append(line, Printable(fmt.Sprint(cell)))
 		}
 		fmt.Fprintln(columns, strings.Join(line, "\t"))
 	}
@@ -118,8 +118,8 @@ func orDash[T comparable](value T) any {
 	return value
 }
 
-// printable keeps what another process wrote in the directory from steering the terminal.
-func printable(text string) string {
+// Printable keeps what another process wrote in the directory from steering the terminal.
+func Printable(text string) string {
 	return strings.Map(func(r rune) rune {
 		if unicode.IsPrint(r) {
 			return r
@@ -136,7 +136,7 @@ func (r Report) grids(b *strings.Builder, stages []Process, width int) {
 		byModel[model] = append(byModel[model], p)
 	}
 	for _, model := range slices.Sorted(maps.Keys(byModel)) {
-		fmt.Fprintf(b, "\n%s: live generations by replica and stage, or a state's first letter\n", printable(model))
+		fmt.Fprintf(b, "\n%s: live generations by replica and stage, or a state's first letter\n", Printable(model))
 		r.grid(b, byModel[model], width)
 	}
 }
