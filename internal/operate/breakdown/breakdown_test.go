@@ -18,8 +18,8 @@ const ms = time.Millisecond
 type plain struct {
 	call, queue  time.Duration
 	positions    uint64
-	model, baton time.Duration
-	core, disk   time.Duration
+	model, baton int
+	core, disk   int
 	roundTripTo  func(status.Process) time.Duration
 	tokens       int
 }
@@ -51,9 +51,9 @@ func sheets(report status.Report, spoil func(status.Process, *plain)) func(statu
 			v.model, p.Stage = 0, -1
 		}
 		spoil(p, &v)
-		const percent = 100 * ms
-		sheet := &timesheet.Sheet{Span: 100 * percent, Positions: v.positions, Spent: timesheet.Spent{
-			v.model * percent, v.baton * percent, v.core * percent, 0, v.disk * percent, (100 - v.model - v.baton - v.core - v.disk) * percent,
+		part := func(percent int) time.Duration { return time.Duration(percent) * 100 * ms }
+		sheet := &timesheet.Sheet{Span: part(100), Positions: v.positions, Spent: timesheet.Spent{
+			part(v.model), part(v.baton), part(v.core), 0, part(v.disk), part(100 - v.model - v.baton - v.core - v.disk),
 		}}
 		if isGateway(p) {
 			sheet.Phases[timesheet.Whole].Add(50*ms, v.tokens)
