@@ -32,6 +32,7 @@ type queueing struct {
 	latest, quickest, quickestBefore time.Duration
 	quickestEver                     time.Duration // a queue that never empties makes the recent ones longer
 	latestAt, shiftAt                clock.Time
+	sums                             tripSums
 }
 
 func (q *queueing) add(sample time.Duration, now clock.Time) {
@@ -39,6 +40,7 @@ func (q *queueing) add(sample time.Duration, now clock.Time) {
 		q.quickestBefore, q.quickest, q.shiftAt = cmp.Or(q.quickest, sample), sample, now+quickestFor
 	}
 	q.latest, q.latestAt, q.quickest = sample, now, min(q.quickest, sample)
+	q.sums.add(sample, now)
 	q.quickestEver = max(min(cmp.Or(q.quickestEver, sample), sample), 1)
 }
 
