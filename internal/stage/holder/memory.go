@@ -277,6 +277,7 @@ func (h *Holder) runningFit() bool { return h.committed() <= h.capacity() }
 // insistOnRoom frees logs and standbys that are kept only for a failover, and reports whether a binding can then have some more bytes.
 func (h *Holder) insistOnRoom(b *binding, bytes int64, now clock.Time) bool {
 	h.takeBackUnused(b, bytes, now)
+	h.forgetExtraLogs(bytes)
 	if b.isBatch() { // it leaves what protects the higher tiers
 		h.lendUnused(bytes, now)
 		return h.free()+h.ownChunkBytes(b) >= bytes

@@ -280,9 +280,8 @@ func (h *Holder) sparedBytes(b *binding, positions int) int64 {
 	if !h.copiesLog {
 		gone = max(gone, b.wanted)
 	}
-	most := h.memory.logPositions
-	outputs := min(max(positions-gone, 0), max(most, b.logEnd-gone))
-	return h.prefixBytes(min(b.shared(), positions)) + int64(min(positions, most)-outputs)*int64(h.outBytes)
+	outputs := min(max(positions-gone, 0), max(h.logRoom(b), b.logEnd-gone))
+	return h.prefixBytes(min(b.shared(), positions)) + int64(min(positions, h.memory.logPositions)-outputs)*int64(h.outBytes)
 }
 
 // awaitsBase reports whether a binding's next import is the fork of its base.

@@ -78,7 +78,7 @@ func (c *costModel) add(took time.Duration, positions int) {
 
 	c.Slope = c.large.time / c.large.positions / wire.PositionDoubt
 	if c.knowsSlope() {
-		c.Slope = max(c.Slope, (c.large.time-c.small.time)/(c.large.positions-c.small.positions))
+		c.Slope = max(c.Slope, c.measuredSlope())
 	}
 	c.Slope = max(min(c.Slope, c.small.time/c.small.positions), 1)
 	c.Fixed = max(min(c.small.time-c.Slope*c.small.positions, c.large.time), 0)
@@ -93,6 +93,11 @@ func (c *costModel) latest() sample {
 }
 
 func (c *costModel) knowsSlope() bool { return c.large.positions >= 2*c.small.positions }
+
+// measuredSlope needs knowsSlope. Noise can make it far too low.
+func (c *costModel) measuredSlope() float64 {
+	return (c.large.time - c.small.time) / (c.large.positions - c.small.positions)
+}
 
 func (c *costModel) call() time.Duration     { return time.Duration(c.Fixed) }
 func (c *costModel) position() time.Duration { return time.Duration(c.Slope) }

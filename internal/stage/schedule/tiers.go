@@ -99,7 +99,13 @@ func (s *scheduler) batchSlice() int {
 	if s.holder.LiveAboveBatch() == 0 {
 		return s.sizes.slice
 	}
-	return max(s.sizes.slice/joinedShare, min(s.run.positionsIn(sliceTimeFor(s.run.call())/joinedShare), s.sizes.slice), 1)
+	slice := float64(s.sizes.slice)
+	if s.sizes.mixed && s.run.knowsSlope() { // its size may be bound by the engine's limit, or by doubt of so low a slope
+		slice = min(slice, max(slice, float64(sliceTimeFor(s.run.call()))/max(s.run.measuredSlope(), 1))/joinedShare)
+	} else {
+		slice /= joinedShare
+	}
+	return max(int(slice), 1)
 }
 
 // topUpWithBatch gives batch work what the higher tiers have left of a call that has some of their tokens, or none.

@@ -15,7 +15,7 @@ import (
 type use struct {
 	positions float64 // of the higher tiers' steps, fading with wire.UseMemory
 	at        clock.Time
-	// fullPace is what a position has taken in calls that were nearly full, or 0.
+	// fullPace is what a position has taken in calls that had nearly a whole slice, or 0.
 	fullPace float64
 }
 
@@ -27,7 +27,7 @@ func (u *use) recent(now clock.Time) float64 {
 func (s *scheduler) countUse(done *job, positions int, took time.Duration, now clock.Time) {
 	u := &s.use
 	u.positions, u.at = u.recent(now)+float64(done.tokenPositions+done.promptPositions), now
-	if pace := float64(took) / float64(positions); 8*positions >= 7*s.sizes.bulkSlice {
+	if pace := float64(took) / float64(positions); 8*positions >= 7*s.sizes.slice {
 		u.fullPace = cmp.Or(u.fullPace, pace)
 		u.fullPace += (pace - u.fullPace) / 8
 	}
@@ -36,8 +36,8 @@ func (s *scheduler) countUse(done *job, positions int, took time.Duration, now c
 // useAt errs low while costs are uncertain, since gateways refuse requests by it.
 func (s *scheduler) useAt(now clock.Time) float64 {
 	pace := float64(s.run.position())
-	if s.run.knowsSlope() {
-		pace = min(float64(s.backlog.steadyBulk), cmp.Or(s.use.fullPace, pace))
+	if s.run.knowsSlope() { // a slice may be half fixed cost, but any more is a passing lack of CPU
+		pace = min(2*float64(s.backlog.steadyBulk), cmp.Or(s.use.fullPace, pace))
 	}
 	return min(s.use.recent(now)*pace/float64(wire.UseMemory), 1)
 }

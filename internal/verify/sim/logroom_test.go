@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/placement"
-	"fernhollow.example/baton/internal/record"
 )
 
 // A stage has the memory for 19,000 of this prompt's 24,000 outputs, and a log needs 16,384.
@@ -21,7 +20,7 @@ func TestAPromptRunsWhoseOutputsWouldNotFit(t *testing.T) {
 			reader.engine.slowness = 3 // so that the first stage runs into its limit
 			s.await("most of the prompt", func() bool {
 				s.expect(first.holder.ClaimedBytes() <= s.memory, "the first stage has claimed %d bytes", first.holder.ClaimedBytes())
-				return s.count(record.Stepped, reader) > 22_000
+				return reader.holder.Stats().Steps > 22_000
 			})
 			s.kill(reader)
 			s.expect(s.finish().Completed == 1 && c.preemptions == 0, "it ended with %v, after %d preemptions", c.err, c.preemptions)
