@@ -53,10 +53,21 @@ A gateway that had lost all its stages borrowed from one more cell every 20 ms, 
 | And a wait for the stages (12a21a70) | Its own | 3.0 |
 | The same | Its own, with 8% and 28% of the CPU withheld | Not ready after 25; 23.6 |
 | With no such wait, and a cheaper book (60a2f98e) | Its own | 8.6; 4.9; 4.9 |
+| The same, later (15218d2a) | Its own | 11.6; 5.0; 4.8 |
 
-The last row's runs took turns with three of ea9b975e, none of which was ready when it was ended after 18 s. A gateway is ready once it has a whole route, so the fleet may still be growing then: in the two quick runs, only 822 and 739 stages had names. The slow one lost 49 leases.
+The runs of 60a2f98e took turns with three of ea9b975e, none of which was ready when it was ended after 18 s. A gateway is ready once it has a whole route, so the fleet may still be growing then: in the two quick runs, only 822 and 739 stages had names. The slow one lost 49 leases. Those of 15218d2a lost 28, 2 and none, and the quick two had 731 and 900 stages.
 
-With 3,000 streams waiting at proxies, and 42 gateways, no lease was lost in two runs. The first gave 91% of the wanted tokens over its last 26 s. The second had 19% of its CPU withheld, and 65% at the end, still rising.
+**Under load it can still collapse.** These runs had 3,000 streams waiting at proxies, and 42 gateways. No gateway lost its lease in any.
+
+| Version | The host | First to have names | Of the wanted tokens | Links of the median gateway |
+| --- | --- | --- | --- | --- |
+| Before the book | Shared | Stages | 91%, over the last 26 s | 194 |
+| 12a21a70 | Its own, with 19% of the CPU withheld | Stages | 65% at the end, still rising | 195 |
+| 15218d2a, three runs | Its own | Gateways, to judge by their two cells at 7 s | 7%; 0%; 1% | 1,057; 1,070; 1,057 |
+
+The last row's shares are rough. Only 14 to 21 gateways answered for their counters at the end, and the script takes its rows to be 4 s apart where they were 6. By those that answered, no run made more than a tenth. The gateways' ten cores were full from 13 s on. Stages lost 1, 0 and 3 leases.
+
+So the goal is missed, and the two good runs owed it to their order. **The cause has not been traced.** Streams began while the fleet had two cells, and each later deal has another id. A resume whose last gateway had another deal lists every cell (`widenVisit`), and a gateway whose stages are slow to answer borrows. Either would give these links, which keep gateways late and so bring more resumes. The first things to try are a search of only the cells that overlap the last gateway's, and the wait for the stages of cb4095a2.
 
 **The order of arrival decides it.** If the stages have their names first, each gateway dials one cell once. If the gateways are first, all of them dial the first 320 stages, and dial again with each deal. On one host that takes the cores from the stages that are still starting. In a profile of that order, stages had 65% of the CPU, gateways 27% and members 7%. Starting the processes was 14%, and the book of answers about 12%.
 
