@@ -1,6 +1,7 @@
 package cells
 
 import (
+	"cmp"
 	"fmt"
 	"hash/fnv"
 	"math"
@@ -12,12 +13,16 @@ import (
 
 // This file decides when the fleet needs a new deal, and who drafts it.
 //
-//   - Any gateway does at once if there are enough stages for another cell, or if it has no seat itself.
+//   - Any gateway does at once if there are enough stages for another cell, or if it has no seat itself. While a new
+//     fleet's stages are pouring in, it waits for the last of them.
 //   - Only the oldest gateway evens the cells out or makes them fewer, once the fleet is still. It remembers best who has
 //     left, and so may return. It also enters new gateways among the deal's Owners.
 
 // SettleTime is how long the directory must be still before a changed fleet is evened out. That waits for at most maxUnsettled.
 const SettleTime, maxUnsettled = 5 * time.Second, time.Minute
+
+// growthPause with no new stage ends any burst of them.
+const growthPause = time.Second
 
 type dealing struct {
 	fleet uint64 // the sum of the members' digests
@@ -25,6 +30,8 @@ type dealing struct {
 	stirredAt, dealBy clock.Time
 	// gatheredAt ends the time in which gateways are still coming, which lasts until gatherBy at most.
 	gatheredAt, gatherBy clock.Time
+	// The members of the first view came at viewedAt. Stages that came later keep the fleet growing until growsUntil.
+	viewedAt, growsUntil clock.Time
 }
 
 // count adds a member to the fleet, or with -1 takes it away.
@@ -36,7 +43,24 @@ func (l *Layout) count(m *member, sign int, now clock.Time) {
 	fmt.Fprintf(digest, "%q %d %q %q", m.name, m.role, m.host, m.zone)
 	l.fleet += uint64(sign) * digest.Sum64()
 	l.byRole[m.role] += sign
+	l.viewedAt = cmp.Or(l.viewedAt, now)
 	l.stirredAt = now
+}
+
+// noteStage counts a new stage as growth for so long that only stages which would fill a cell within SettleTime keep
+// the fleet growing. So those that trickle in are used at once.
+func (l *Layout) noteStage(now clock.Time) {
+	if now > l.viewedAt {
+		l.growsUntil = min(max(l.growsUntil, now)+SettleTime/time.Duration(l.size.Stages), now+growthPause)
+	}
+}
+
+// Forming reports whether stages are pouring into a fleet that may be divided, in this gateway's first minute. Any cell
+// that it used now would be dealt anew in a moment, and leave it with links and streams all over the fleet.
+func (l *Layout) Forming(now clock.Time) bool {
+	gateways := l.byRole[gatewayRole]
+	mayDivide := gateways >= 2*l.size.Gateways || len(l.members)-gateways >= l.size.Stages
+	return mayDivide && now < min(l.growsUntil, l.viewedAt+maxUnsettled)
 }
 
 func (l *Layout) noteGateway(now clock.Time) {
@@ -87,6 +111,8 @@ func (l *Layout) Draft(self *Process, now clock.Time) *Draft {
 	d := &Draft{next: l.deal, machine: l.size.Machine} // with the seats of those that this gateway has never seen
 	d.next.Serial++
 	switch {
+	case l.Forming(now):
+		return nil
 	case count > l.Count():
 		d.next.Cells, d.next.ID, d.next.Limited, d.next.Fleet = count, 0, limited, 0
 	case !self.Seated():

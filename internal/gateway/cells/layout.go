@@ -169,8 +169,9 @@ func (l *Layout) Put(record directory.Record, info roster.Info, now clock.Time) 
 func (l *Layout) memberAt(holder string, at position, now clock.Time) *member {
 	name := roster.PublicName(holder)
 	m := l.members[name]
+	isNew := m == nil
 	switch {
-	case m == nil:
+	case isNew:
 		m = &member{name: name}
 		l.members[name] = m
 	case m.position == at, holder != name: // a successor stays in the cell of the holder that it relieves, until it has the name
@@ -182,7 +183,9 @@ func (l *Layout) memberAt(holder string, at position, now clock.Time) *member {
 		}
 	}
 	m.position = at
-	l.count(m, 1, now)
+	if l.count(m, 1, now); isNew && at.role != gatewayRole {
+		l.noteStage(now)
+	}
 	l.seat(m)
 	return m
 }

@@ -222,7 +222,9 @@ func (s *Gateway) generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	if request.Batch { // its holders reserve for the growth, since no gateway allows for that
 		request.Expected += request.Growth
 	}
-	s.visit(r.Earlier, now)
+	if err := s.visit(r.Earlier, now); err != nil {
+		return nil, err
+	}
 	s.findWarm(&request, r.Earlier, r.Names.Chunks, now)
 	own.demand.expect(request.Expected, request.Expected-len(r.Prompt))
 	request.Contested = r.Contested || a.contested()

@@ -33,7 +33,7 @@ func (s *Gateway) ReviewDeal(stored cells.Deal, now clock.Time) (next func() cel
 // DealAlone is for a gateway whose directory does not answer. It divides a fleet that has outgrown its cells by itself,
 // since it would otherwise leave the new stages unused. The directory's deal takes over again when that is back.
 func (s *Gateway) DealAlone(now clock.Time) {
-	if c := &s.scope; c.self != nil && c.Outgrown(now) {
+	if c := &s.scope; c.self != nil && c.Outgrown(now) && !c.Forming(now) {
 		deal := c.Draft(c.self, now).Deal()
 		deal.Serial = c.Dealt().Serial
 		s.SetDeal(deal, now)
@@ -55,5 +55,5 @@ func (s *Gateway) AwaitsDeal() bool { return s.scope.awaitsDeal }
 // needsDeal is false for a gateway with no seat and no directory, which has the cell that all others assume for it.
 func (s *Gateway) needsDeal(now clock.Time) bool {
 	c := &s.scope
-	return c.Outgrown(now) || c.self != nil && !c.self.Seated() && !s.links.DirectoryIsLate(now)
+	return c.Outgrown(now) || c.Forming(now) || c.self != nil && !c.self.Seated() && !s.links.DirectoryIsLate(now)
 }

@@ -40,7 +40,7 @@ type stageQuestions struct {
 	last, sent uint64
 	due        bool // some holder has not had them all
 	waited     bool // some search did, at the last look
-	// all is of every holder, and home leaves out those of the cells that are only visited for some resumes.
+	// all is of every holder, and home leaves out those that are only visited for some resumes.
 	all, home progress
 }
 
@@ -85,13 +85,23 @@ func (q *stageQuestions) awaitedBy(pending *search) progress {
 	return q.all
 }
 
-// isVisited reports whether a holder is listed for the sake of resumes from another cell.
-func (s *Gateway) isVisited(l *listing) bool {
-	if !l.Foreign {
-		return false
+// isVisited reports whether a holder is listed only for the sake of resumes from another cell.
+func (l *listing) isVisited() bool { return !l.used }
+
+// isFor keeps a resume that has stayed at home from costing more when others have made the gateway list more.
+func (q *question) isFor(l *listing) bool { return !q.search.atHome || !l.isVisited() }
+
+// lastFor returns the latest open question for a holder, or nil.
+func (q *stageQuestions) lastFor(l *listing, after uint64) *question {
+	for _, one := range slices.Backward(q.list) {
+		if one.number <= after {
+			break
+		}
+		if one.search != nil && one.isFor(l) {
+			return one
+		}
 	}
-	_, visited := s.scope.visited[l.process.Cell()]
-	return visited
+	return nil
 }
 
 // stayedAtHome reports whether a resume's stream can have used no holder of a visited cell: its last gateway served the
@@ -178,7 +188,11 @@ func (s *Gateway) askHolders(stage int, now clock.Time) {
 		for from > 0 && q.list[from-1].number > l.asked && mayAnswer(h) {
 			from--
 		}
-		for some := range slices.Chunk(q.list[from:], wire.MaxQuestions) {
+		unasked := q.list[from:]
+		if l.isVisited() {
+			unasked = slices.DeleteFunc(slices.Clone(unasked), func(one *question) bool { return !one.isFor(l) })
+		}
+		for some := range slices.Chunk(unasked, wire.MaxQuestions) {
 			generations = generations[:0]
 			for _, one := range some {
 				generations = append(generations, one.search.generation)
@@ -221,8 +235,8 @@ func (s *Gateway) countAnswers(stage int) {
 			s.noteUnanswered(l)
 			l.excused = last
 		}
-		q.due = q.due || mayAnswer(h) && l.asked < q.list[len(q.list)-1].number
-		if q.all.count(l.accountedFor()); !s.isVisited(l) {
+		q.due = q.due || mayAnswer(h) && q.lastFor(l, l.asked) != nil
+		if q.all.count(l.accountedFor()); !l.isVisited() {
 			q.home.count(l.accountedFor())
 		}
 	}
@@ -264,7 +278,11 @@ func (s *Gateway) tendQuestions() {
 		q.waited = len(q.list) > 0
 		for _, h := range s.fleet.Column(stage) {
 			l := listingOf(peerOf(h))
-			unexcused := q.waited && h.GivenUp() && q.list[len(q.list)-1].cameAt > h.MissedAt()
+			unexcused := false
+			if h.GivenUp() {
+				last := q.lastFor(l, 0)
+				unexcused = last != nil && last.cameAt > h.MissedAt()
+			}
 			h.Seek(q.waited && l.answered < l.asked && !h.GivenUp() || unexcused)
 		}
 		s.countAnswers(stage)
@@ -287,7 +305,7 @@ func (s *Gateway) takeLocated(p *owner.Peer, m *wire.Located, now clock.Time) {
 	from := l.accountedFor()
 	l.answered = max(l.answered, min(m.Number, l.asked))
 	due := q.all.advance(from, l.accountedFor())
-	if !s.isVisited(l) && q.home.advance(from, l.accountedFor()) || due {
+	if !l.isVisited() && q.home.advance(from, l.accountedFor()) || due {
 		s.countAnswers(p.Stage)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 )
@@ -25,6 +26,8 @@ const (
 	leastHealthy = 2
 	// foreignTime is how long a foreign holder stays listed after its last use. No generation waits longer for a route.
 	foreignTime = 30 * time.Second
+	// maxVisited cells are as many as a gateway lists for resumes that have nothing to do with its own.
+	maxVisited = 2
 )
 
 type scope struct {
@@ -210,7 +213,9 @@ func (s *Gateway) updateCells(now clock.Time) bool {
 func (s *Gateway) tendScope(now clock.Time) {
 	c := &s.scope
 	changed := s.updateCells(now)
-	if !changed && c.Count() == 1 {
+	if changed { // before it looks at what it lacks
+		s.listWanted(now)
+	} else if c.Count() == 1 {
 		return
 	}
 	if c.self != nil && !c.awaitsDeal { // with no cell, it lacks nothing yet
@@ -239,6 +244,7 @@ func (s *Gateway) markForeign() {
 	for _, l := range s.view.listed {
 		onHost[l.Host] += len(l.names)
 		l.Foreign = !c.uses(l.process)
+		l.used = l.used || !l.Foreign
 	}
 	for _, l := range s.view.listed {
 		l.Unlisted = c.StagesOn(l.Host) - onHost[l.Host]
@@ -273,10 +279,13 @@ func (s *Gateway) listWanted(now clock.Time) {
 
 // visit lists all holders that may have a resume's state. That is where its cursor says, or else its last owner
 // has moved it since, to a holder of that owner's cell.
-func (s *Gateway) visit(where owner.Whereabouts, now clock.Time) {
+//
+// Other cells' resumes come when their own gateways are late or still starting. A gateway that took them all would dial
+// the whole fleet, and be late too. So it may return a refusal.
+func (s *Gateway) visit(where owner.Whereabouts, now clock.Time) error {
 	c := &s.scope
 	if where.Generation == 0 || c.Count() == 1 || (cell{s}).CutOff(now) {
-		return
+		return nil
 	}
 	var sought []int
 	add := func(role roster.Role, bits uint32) {
@@ -288,7 +297,15 @@ func (s *Gateway) visit(where owner.Whereabouts, now clock.Time) {
 	for _, bits := range where.Holders {
 		add(roster.Stage, bits)
 	}
+	isListed := func(cell int) bool {
+		_, visited := c.visited[cell]
+		return visited || c.served[cell] && !c.Forming(now)
+	}
+	if len(sought) > 0 && !slices.ContainsFunc(sought, isListed) && (len(c.visited) >= maxVisited || c.Forming(now)) {
+		return &placement.OverloadedError{Cause: "this gateway cannot reach the stream's cell now", RetryAfter: time.Second}
+	}
 	s.visitCells(sought, now)
+	return nil
 }
 
 // widenVisit is for a resume whose state has moved. If its last owner had other cells, the state may be anywhere.

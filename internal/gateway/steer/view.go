@@ -42,6 +42,7 @@ type listing struct {
 	info         roster.Info
 	process      *cells.Process
 	unusedSince  clock.Time // see foreignTime
+	used         bool       // it has not always been foreign
 	conduct      conduct
 	allowance    int // see placement.Fleet.Allowance
 	exemption    placement.Exemption

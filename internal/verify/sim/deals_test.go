@@ -141,3 +141,22 @@ func TestStagesThatAllComeBackAtOnceAreNotListedByEveryGateway(t *testing.T) {
 	most := s.mostListed(time.Second)
 	s.expect(most <= 12, "measured: a gateway listed %d stages", most)
 }
+
+func TestGatewaysThatComeBeforeTheirStagesDialLittleMoreThanACell(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, func(s *setup) {
+		s.stages, s.replicas, s.gateways, s.cellSize = 2, 0, 0, cells.Size{Stages: 6, Peers: 3, Gateways: 2}
+	})
+	for i := range 16 {
+		s.startGateway(i)
+	}
+	for replica := range 24 {
+		s.runFor(100 * time.Millisecond)
+		s.join(replica)
+	}
+	most := s.mostListed(2 * time.Second)
+	s.expect(most <= 12, "measured: a gateway listed %d stages", most)
+	s.expect(!slices.ContainsFunc(s.liveGateways(), func(p *process) bool { return !p.admits() }), "a gateway is not ready")
+	s.runFor(2 * cells.SettleTime)
+	s.expectOneDeal()
+}
