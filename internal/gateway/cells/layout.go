@@ -72,10 +72,11 @@ type Layout struct {
 	byRole     map[int]int           // members
 	onHost     map[string]int        // listed stages
 
-	deal    Deal
-	cells   []cell
-	owners  map[uint32]*Process // those of the deal, with only their cells
-	changed bool                // the deal or a cell's gateways, since the last Update
+	deal     Deal
+	previous previous
+	cells    []cell
+	owners   map[uint32]*Process // those of the deal and of the previous one, with only their cells
+	changed  bool                // the deal or a cell's gateways, since the last Update
 	dealing
 }
 
@@ -92,14 +93,18 @@ func NewLayout(size Size, stages int) *Layout {
 
 // SetDeal sorts all processes anew.
 func (l *Layout) SetDeal(deal Deal, now clock.Time) {
+	l.previous.follow(l.deal, deal)
 	l.deal, l.changed, l.cells = deal, true, make([]cell, deal.count())
 	l.stirredAt, l.dealBy = now, now+maxUnsettled
 	for i := range l.cells {
 		l.cells[i] = cell{stages: map[*Process]struct{}{}, byStage: make([]int, l.stages)}
 	}
 	l.owners = map[uint32]*Process{}
-	for _, owner := range deal.Owners {
-		l.owners[owner.Series] = &Process{Info: roster.Info{Role: roster.Gateway, Deal: deal.ID}, member: &member{cell: owner.Cell}}
+	for _, d := range []Deal{l.previous.deal, deal} {
+		for _, owner := range d.Owners {
+			info := roster.Info{Role: roster.Gateway, Deal: d.ID, Cell: owner.Cell + 1}
+			l.owners[owner.Series] = &Process{Info: info, member: &member{cell: owner.Cell % deal.count()}}
+		}
 	}
 	for _, m := range l.members {
 		l.seat(m)
@@ -108,6 +113,7 @@ func (l *Layout) SetDeal(deal Deal, now clock.Time) {
 
 func (l *Layout) seat(m *member) {
 	m.cell, m.seated = l.deal.cellOf(m.name, m.position)
+	l.previous.noteSeat(m)
 	for _, p := range m.listed {
 		l.enter(p)
 	}

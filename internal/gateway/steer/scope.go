@@ -308,13 +308,18 @@ func (s *Gateway) visit(where owner.Whereabouts, now clock.Time) error {
 	return nil
 }
 
-// widenVisit is for a resume whose state has moved. If its last owner had other cells, the state may be anywhere.
+// widenVisit is for a resume whose state has moved. If its last owner had cells that this gateway does not know, the
+// state may be anywhere.
 // Any client can make up an owner that nobody knows, so that counts only in a signed cursor.
 func (s *Gateway) widenVisit(g *owner.Generation, now clock.Time) {
 	c := &s.scope
 	differs := g.Resumed()
 	if last := c.Marked(roster.Gateway, g.Earlier().Series()); last != nil {
 		differs = last != c.self && last.Info.Deal != c.Deal()
+		if successors, known := c.Successors(last.Info); differs && known {
+			s.visitCells(successors, now)
+			return
+		}
 	}
 	var sought []int
 	for cell := 0; cell < c.Count() && differs; cell++ {

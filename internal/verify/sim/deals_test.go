@@ -160,3 +160,87 @@ func TestGatewaysThatComeBeforeTheirStagesDialLittleMoreThanACell(t *testing.T) 
 	s.runFor(2 * cells.SettleTime)
 	s.expectOneDeal()
 }
+
+// restartEverything kills all processes under a stream at each gateway. The stages come back, and no gateway yet.
+func (s *script) restartEverything() {
+	for i := range 16 {
+		s.startGateway(i)
+	}
+	s.runFor(3 * cells.SettleTime)
+	for _, gateway := range s.liveGateways() {
+		s.streamingVia(gateway, 300).hangUp(time.Minute)
+	}
+	for _, p := range slices.Clone(s.processes) {
+		p.die(false)
+	}
+	s.runFor(2500 * time.Millisecond)
+	for i := range 24 {
+		s.join(i)
+	}
+}
+
+func TestTheFirstGatewayToReturnDoesNotDialEveryResumesCell(t *testing.T) {
+	s := eightCells(t)
+	s.restartEverything()
+	first := s.startGateway(0)
+	s.await("its readiness", first.admits)
+	for _, c := range s.clients {
+		c.via = first
+		c.connect()
+	}
+	most := s.mostListed(time.Second)
+	s.expect(most <= 3*6, "measured: it listed %d stages", most)
+	for i := range 15 {
+		s.startGateway(i + 1)
+	}
+	s.verdict()
+	s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "a stream has failed")
+}
+
+// Gateways that return under each other's names are dealt anew, and the deal then forgets the last ones.
+func TestResumesDialNoOtherCellAfterANewDealThatMovesNoStage(t *testing.T) {
+	s := eightCells(t)
+	s.restartEverything()
+	for i := range 16 {
+		s.clients[i].via = s.startGateway(i)
+	}
+	s.runFor(2 * time.Second)
+	next := s.directory.deal
+	next.Serial, next.ID, next.Owners = next.Serial+1, next.ID+2, nil
+	s.directory.deal, _ = cells.Decode(next.Encode())
+	s.runFor(time.Second)
+	for _, c := range s.clients {
+		c.connect()
+	}
+	most := s.mostListed(3 * time.Second)
+	s.expect(most <= 12, "measured: a gateway listed %d stages", most)
+	s.finish()
+	s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "a stream has failed")
+}
+
+func TestAResumeFromHomeAsksNoHolderThatIsListedForAnother(t *testing.T) {
+	s := newCells(t)
+	gateway := s.gatewaysOf(3)[0]
+	far, near := s.streamingVia(s.gatewaysOf(1)[0], 300), s.streamingVia(s.gatewaysOf(3)[1], 300)
+	for _, p := range s.gatewaysOf(1) {
+		p.owner.Relay.SetDraining(true)
+	}
+	far.via, near.via = gateway, gateway
+	far.resume()
+	s.awaitTokens(far, 5)
+	s.expect(len(gateway.owner.Peers()) == 12, "it lists %d stages", len(gateway.owner.Peers()))
+	questions := s.countQuestions()
+	near.resume()
+	s.finishSmoothly()
+	s.expect(*questions == 6, "measured: %d holders were asked", *questions)
+}
+
+func TestStagesThatTrickleInAreUsedAtOnce(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, func(s *setup) { s.stages, s.replicas, s.gateways = 2, 0, 6 })
+	for replica := range 10 {
+		s.join(replica)
+		s.runFor(700 * time.Millisecond)
+		s.expect(len(s.gateway().owner.Peers()) == 2*(replica+1), "measured: it lists %d of %d stages", len(s.gateway().owner.Peers()), 2*(replica+1))
+	}
+}

@@ -22,6 +22,21 @@ var cellsMutants = []policyMutant{
 	{"empty cells lend nothing", "TestStagesThatAllComeBackAtOnceAreNotListedByEveryGateway", []patch{
 		{"gateway/steer/scope.go", "% c.Count(); c.Has(cell, stage) {", "% c.Count(); true {"},
 	}},
+	{"a fleet forms first", "TestGatewaysThatComeBeforeTheirStagesDialLittleMoreThanACell", []patch{
+		{"gateway/cells/dealing.go", "return mayDivide &&", "return false && mayDivide &&"},
+	}},
+	{"a trickle is no growth", "TestStagesThatTrickleInAreUsedAtOnce", []patch{
+		{"gateway/cells/dealing.go", "SettleTime/time.Duration(l.size.Stages)", "SettleTime"},
+	}},
+	{"few cells are visited", "TestTheFirstGatewayToReturnDoesNotDialEveryResumesCell", []patch{
+		{"gateway/steer/scope.go", "maxVisited = 2", "maxVisited = 8"},
+	}},
+	{"the previous deal is kept", "TestResumesDialNoOtherCellAfterANewDealThatMovesNoStage", []patch{
+		{"gateway/steer/scope.go", "differs && known", "differs && known && false"},
+	}},
+	{"visitors' holders are not asked", "TestAResumeFromHomeAsksNoHolderThatIsListedForAnother", []patch{
+		{"gateway/steer/questions.go", "return !q.search.atHome ||", "return true ||"},
+	}},
 	{"a lost deal is put back", "TestTheDealOutlastsTheDirectory", []patch{
 		{"gateway/steer/deal.go", "stored.Serial < own.Serial", "false"},
 	}},
