@@ -47,11 +47,11 @@ func (l *Layout) count(m *member, sign int, now clock.Time) {
 	l.stirredAt = now
 }
 
-// noteStage counts a new stage as growth for so long that only stages which would fill a cell within SettleTime keep
+// noteStage counts a new stage as growth for so long that only stages which would fill two cells within maxUnsettled keep
 // the fleet growing. So those that trickle in are used at once.
 func (l *Layout) noteStage(now clock.Time) {
 	if now > l.viewedAt {
-		l.growsUntil = min(max(l.growsUntil, now)+SettleTime/time.Duration(l.size.Stages), now+growthPause)
+		l.growsUntil = min(max(l.growsUntil, now)+maxUnsettled/2/time.Duration(l.size.Stages), now+growthPause)
 	}
 }
 
