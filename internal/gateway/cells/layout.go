@@ -19,9 +19,10 @@ const Memory = 5 * time.Minute
 type member struct {
 	name string
 	position
-	cell   int
-	seated bool // by the deal
-	listed []*Process
+	cell    int
+	seated  bool       // by the deal
+	movedAt clock.Time // by a new deal, or 0
+	listed  []*Process
 	// processes counts those that have the name, or are remembered to have had it.
 	processes int
 }
@@ -93,7 +94,7 @@ func NewLayout(size Size, stages int) *Layout {
 
 // SetDeal sorts all processes anew.
 func (l *Layout) SetDeal(deal Deal, now clock.Time) {
-	l.previous.follow(l.deal, deal)
+	l.previous.follow(l.deal, deal, now)
 	l.deal, l.changed, l.cells = deal, true, make([]cell, deal.count())
 	l.stirredAt, l.dealBy = now, now+maxUnsettled
 	for i := range l.cells {
@@ -107,13 +108,18 @@ func (l *Layout) SetDeal(deal Deal, now clock.Time) {
 		}
 	}
 	for _, m := range l.members {
-		l.seat(m)
+		before := m.cell
+		if l.seat(m); m.cell != before {
+			m.movedAt = l.previous.endedAt
+		}
 	}
 }
 
 func (l *Layout) seat(m *member) {
 	m.cell, m.seated = l.deal.cellOf(m.name, m.position)
-	l.previous.noteSeat(m)
+	if m.role != gatewayRole {
+		l.previous.stages[l.previous.cellOf(m)][m] = struct{}{}
+	}
 	for _, p := range m.listed {
 		l.enter(p)
 	}
@@ -184,6 +190,7 @@ func (l *Layout) memberAt(holder string, at position, now clock.Time) *member {
 		return m
 	default:
 		l.count(m, -1, now)
+		delete(l.previous.stages[l.previous.cellOf(m)], m)
 		for _, p := range m.listed {
 			l.leave(p)
 		}
@@ -226,6 +233,7 @@ func (l *Layout) Update(now clock.Time) (changed bool) {
 			l.count(p.member, -1, now)
 			p.member.cell = 0 // a stage that is known by its word may outlast it, and its cell
 			delete(l.members, p.member.name)
+			delete(l.previous.stages[l.previous.cellOf(p.member)], p.member)
 		}
 	}
 	changed, l.changed = l.changed, false

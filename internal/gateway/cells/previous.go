@@ -1,43 +1,55 @@
 package cells
 
 import (
-	"slices"
-
-	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// This file remembers the deal before the present one. A gateway that ended under that deal, or has yet to read the
-// new one, has its streams' state in a cell that no longer exists. Resumes would otherwise look for it in every cell.
+// This file remembers the deal before the present one. A stream that began under that deal may have its state in
+// a cell that no longer exists. Its resume would otherwise look in every cell.
 
 type previous struct {
-	deal Deal
-	// successors has, for each of its cells, the present cells of that one's stages.
-	successors [][]int
+	deal    Deal
+	endedAt clock.Time             // or 0 if that was before this gateway started
+	stages  []map[*member]struct{} // by cell
 }
 
 // follow takes the deal that replaces another. The caller then seats all members.
-func (p *previous) follow(last, next Deal) {
+func (p *previous) follow(last, next Deal, now clock.Time) {
 	if last.ID != next.ID {
-		p.deal = last
+		if p.deal, p.endedAt = last, now; last.Serial == 0 && next.Fleet != 0 { // the first that it reads, of a settled fleet
+			p.endedAt = 0
+		}
 	}
-	p.successors = make([][]int, p.deal.count())
-}
-
-func (p *previous) noteSeat(m *member) {
-	if m.role == gatewayRole {
-		return
-	}
-	if cell, _ := p.deal.cellOf(m.name, m.position); !slices.Contains(p.successors[cell], m.cell) {
-		p.successors[cell] = append(p.successors[cell], m.cell)
+	p.stages = make([]map[*member]struct{}, p.deal.count())
+	for cell := range p.stages {
+		p.stages[cell] = map[*member]struct{}{}
 	}
 }
 
-// Successors returns the present cells of the stages that a gateway has for its own, in no order. It knows them only
-// if that goes by the previous deal. The caller must not change the slice.
-func (l *Layout) Successors(gateway roster.Info) (cells []int, known bool) {
-	cell := max(gateway.Cell-1, 0)
-	if gateway.Deal != l.previous.deal.ID || cell >= len(l.previous.successors) {
+func (p *previous) cellOf(m *member) int {
+	cell, _ := p.deal.cellOf(m.name, m.position)
+	return cell
+}
+
+// FormerStages returns the stages that a gateway has had for its own under another deal, in no order: under the one
+// that it still goes by, or under one that ended after some time. They are known only for the previous deal.
+func (l *Layout) FormerStages(gateway *Process, since clock.Time) (stages []*Process, known bool) {
+	p, cell := &l.previous, max(gateway.Info.Cell-1, 0)
+	switch {
+	case gateway.Info.Deal == l.deal.ID && (p.endedAt <= max(since, 0) || gateway.member.role != gatewayRole):
+		return nil, true
+	case gateway.Info.Deal == l.deal.ID:
+		cell = p.cellOf(gateway.member)
+	case gateway.Info.Deal != p.deal.ID || cell >= len(p.stages):
 		return nil, false
 	}
-	return l.previous.successors[cell], true
+	for m := range p.stages[cell] {
+		stages = append(stages, m.listed...)
+	}
+	return stages, true
+}
+
+// Parted reports whether a gateway and a stage are in different cells, and a deal has lately moved one of them.
+func (l *Layout) Parted(gateway, stage *Process, now clock.Time) bool {
+	return gateway.Cell() != stage.Cell() && max(gateway.member.movedAt, stage.member.movedAt) > max(now-Memory, 0)
 }

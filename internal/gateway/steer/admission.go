@@ -173,8 +173,8 @@ func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.
 		return nil, fmt.Errorf("%w: this gateway cannot reach the directory", placement.ErrNoLiveStage)
 	case s.sendsAway(): // among many holders, some are not suspected yet
 		return nil, fmt.Errorf("%w: this gateway is cut off from the cluster", placement.ErrNoLiveStage)
-	case a.accepted == 0 && s.scope.Forming(now): // all the waiting load would land on the first few stages, in no cell
-		return nil, fmt.Errorf("%w: the stages are still starting", placement.ErrNoLiveStage)
+	case a.accepted == 0 && s.AwaitsDeal(): // all the waiting load would land on the first few stages, in no cell
+		return nil, fmt.Errorf("%w: the fleet is still being divided into cells", placement.ErrNoLiveStage)
 	case live >= share*float64(s.config.MaxGenerations):
 		return nil, overloaded(fmt.Sprintf("this gateway runs its limit of %d generations", s.config.MaxGenerations))
 	case float64((own.positions+request.Positions)*model.TokenBytes) > share*maxHistoryBytes:

@@ -10,7 +10,6 @@ import (
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/gateway/relay"
-	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -81,14 +80,8 @@ func (s *Gateway) colleagues() (rank, count int) {
 }
 
 func (s cell) CellOf(where owner.Whereabouts) (int, bool) {
-	for _, bits := range where.Holders {
-		if p := s.scope.Marked(roster.Stage, bits); p != nil {
-			return s.serverOf(p.Cell()), true
-		}
-	}
-	// Only their own cell's gateways know of guests.
-	if last := s.scope.Marked(roster.Gateway, where.Series()); last != nil {
-		return s.serverOf(last.Cell()), true
+	if g := s.groundOf(where, s.tickedAt); len(g.cells) > 0 {
+		return s.serverOf(g.cells[0]), true
 	}
 	return 0, false
 }

@@ -18,7 +18,7 @@ import (
 const (
 	// reviewEvery spaces out the looks at a stage that waits for a silent holder, of which no news may ever come.
 	reviewEvery = 100 * time.Millisecond
-	// shareEvery spaces out news of a book's growth, which every gateway sends to every holder.
+	// shareEvery spaces out the news of a book's growth that a holder gets from all its gateways together.
 	shareEvery = 500 * time.Millisecond
 	// writers is how many holders of a stage draft pages and sign each other's, in a fleet of any size.
 	writers = book.Quorum
@@ -218,13 +218,15 @@ func (s *Gateway) shareNews(b *stageBook, holders []*listing, now clock.Time) {
 	if !exists {
 		return
 	}
-	if b.Edition == b.shared.Edition && now-b.sharedAt < shareEvery && !slices.ContainsFunc(news.Pages, decisive) {
+	_, gateways := s.colleagues()
+	onlyGrows := b.Edition == b.shared.Edition && !slices.ContainsFunc(news.Pages, decisive)
+	if onlyGrows && now-b.sharedAt < time.Duration(gateways)*shareEvery {
 		b.waiting = true
 		return
 	}
 	b.shared, b.sharedAt = b.Book, now
 	for _, l := range holders {
-		if l.conduct.greeted {
+		if l.conduct.greeted && (!l.Foreign || !onlyGrows) { // a foreign one has gateways of its own
 			s.Advise(&l.peer, &wire.Pages{Book: news}, now)
 		}
 	}

@@ -27,6 +27,11 @@ type question struct {
 	search *search // nil once it is withdrawn
 	number uint64
 	cameAt clock.Time // the end of the turn in which it was put
+	// It goes to the holders that the gateway gave work to at about putAt, and to those of its ground. If the state is
+	// not where it should be, the question is wide, and goes to the others too.
+	putAt  clock.Time
+	ground ground
+	wide   bool
 }
 
 // questions has at most one that is not withdrawn for each generation and stage.
@@ -86,22 +91,40 @@ func (q *stageQuestions) awaitedBy(pending *search) progress {
 }
 
 // isVisited reports whether a holder is listed only for the sake of resumes from another cell.
-func (l *listing) isVisited() bool { return !l.used }
+func (l *listing) isVisited() bool { return l.usedUntil == 0 }
 
-// isFor keeps a resume that has stayed at home from costing more when others have made the gateway list more.
-func (q *question) isFor(l *listing) bool { return !q.search.atHome || !l.isVisited() }
-
-// lastFor returns the latest open question for a holder, or nil.
-func (q *stageQuestions) lastFor(l *listing, after uint64) *question {
-	for _, one := range slices.Backward(q.list) {
-		if one.number <= after {
-			break
-		}
-		if one.search != nil && one.isFor(l) {
-			return one
-		}
+// isFor keeps a resume from costing more when others have made the gateway list more.
+func (q *question) isFor(l *listing) bool {
+	switch {
+	case l.usedUntil > max(q.putAt-NewsPatience, 0):
+		return true
+	case q.wide:
+		return !l.isVisited() || !q.search.atHome
 	}
-	return nil
+	return q.ground.has(l)
+}
+
+// after returns the questions that follow a number.
+func (q *stageQuestions) after(number uint64) []*question {
+	return q.list[sort.Search(len(q.list), func(i int) bool { return q.list[i].number > number }):]
+}
+
+// hasMore reports whether some question after a number is for a holder.
+func (q *stageQuestions) hasMore(l *listing, number uint64) bool {
+	return slices.ContainsFunc(q.after(number), func(one *question) bool { return one.search != nil && one.isFor(l) })
+}
+
+// skipOthers counts a foreign holder that owes no answer as having answered the next questions that are not for it.
+func (q *stageQuestions) skipOthers(l *listing) {
+	if !l.Foreign || l.answered < l.asked {
+		return
+	}
+	for _, one := range q.after(l.asked) {
+		if one.search != nil && one.isFor(l) {
+			return
+		}
+		l.asked, l.answered = one.number, one.number
+	}
 }
 
 // stayedAtHome reports whether a resume's stream can have used no holder of a visited cell: its last gateway served the
@@ -128,11 +151,20 @@ func (l *listing) accountedFor() uint64 { return max(l.answered, l.excused) }
 
 // ask has a search's question put to each holder of a stage once, as soon as that may answer.
 func (s *Gateway) ask(pending *search, stage int) {
-	if q := &s.questions.stages[stage]; pending.asked[stage] == nil {
-		q.last++
-		pending.asked[stage] = &question{search: pending, number: q.last}
-		q.list, q.due = append(q.list, pending.asked[stage]), true
+	q, wide := &s.questions.stages[stage], pending.lost[stage] || pending.scout != nil
+	if old := pending.asked[stage]; old != nil {
+		leftOut := func(h *health.Holder) bool { return h.Foreign }
+		widens := wide && !old.wide && slices.ContainsFunc(s.fleet.Column(stage), leftOut)
+		if old.wide = wide; !widens {
+			return
+		}
+		old.search = nil
 	}
+	q.last++
+	pending.asked[stage] = &question{
+		search: pending, number: q.last, putAt: s.tickedAt, ground: s.groundOf(pending.generation.Earlier(), s.tickedAt), wide: wide,
+	}
+	q.list, q.due = append(q.list, pending.asked[stage]), true
 }
 
 func (pending *search) withdraw() {
@@ -184,12 +216,12 @@ func (s *Gateway) askHolders(stage int, now clock.Time) {
 	q.list = slices.DeleteFunc(q.list, func(q *question) bool { return q.search == nil })
 	generations := make([]*owner.Generation, 0, min(len(q.list), wire.MaxQuestions))
 	for _, h := range s.fleet.Column(stage) {
-		l, from := listingOf(peerOf(h)), len(q.list)
-		for from > 0 && q.list[from-1].number > l.asked && mayAnswer(h) {
-			from--
+		if !mayAnswer(h) {
+			continue
 		}
-		unasked := q.list[from:]
-		if l.isVisited() {
+		l := listingOf(peerOf(h))
+		unasked := q.after(l.asked)
+		if l.Foreign {
 			unasked = slices.DeleteFunc(slices.Clone(unasked), func(one *question) bool { return !one.isFor(l) })
 		}
 		for some := range slices.Chunk(unasked, wire.MaxQuestions) {
@@ -224,7 +256,7 @@ func (s *Gateway) countAnswers(stage int) {
 	q.all, q.home = progress{answered: q.sent}, progress{answered: q.sent}
 	for _, h := range s.fleet.Column(stage) {
 		l := listingOf(peerOf(h))
-		if s.health.Absent(h) {
+		if q.skipOthers(l); s.health.Absent(h) {
 			s.noteUnanswered(l)
 			l.excused = q.last
 			continue
@@ -235,7 +267,7 @@ func (s *Gateway) countAnswers(stage int) {
 			s.noteUnanswered(l)
 			l.excused = last
 		}
-		q.due = q.due || mayAnswer(h) && q.lastFor(l, l.asked) != nil
+		q.due = q.due || mayAnswer(h) && q.hasMore(l, l.asked)
 		if q.all.count(l.accountedFor()); !l.isVisited() {
 			q.home.count(l.accountedFor())
 		}
@@ -278,11 +310,8 @@ func (s *Gateway) tendQuestions() {
 		q.waited = len(q.list) > 0
 		for _, h := range s.fleet.Column(stage) {
 			l := listingOf(peerOf(h))
-			unexcused := false
-			if h.GivenUp() {
-				last := q.lastFor(l, 0)
-				unexcused = last != nil && last.cameAt > h.MissedAt()
-			}
+			q.skipOthers(l)
+			unexcused := q.waited && h.GivenUp() && q.hasMore(l, l.answered) && q.list[len(q.list)-1].cameAt > h.MissedAt()
 			h.Seek(q.waited && l.answered < l.asked && !h.GivenUp() || unexcused)
 		}
 		s.countAnswers(stage)

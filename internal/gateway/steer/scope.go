@@ -8,9 +8,6 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/health"
-	"fernhollow.example/baton/internal/gateway/owner"
-	"fernhollow.example/baton/internal/gateway/placement"
-	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -19,15 +16,13 @@ import (
 //   - those of its own cell, and of the cells before it that have no gateway left;
 //   - those of the next cells, at a stage that has too few healthy holders, machines or zones.
 //
-// Any other is foreign. That gets no new work, and is listed only for a generation whose state it may have.
+// Any other is foreign. That gets no new work, and is listed only for a generation whose state it may have: see visits.go.
 
 const (
 	// leastHealthy holders of a stage leave each of them a peer.
 	leastHealthy = 2
 	// foreignTime is how long a foreign holder stays listed after its last use. No generation waits longer for a route.
 	foreignTime = 30 * time.Second
-	// maxVisited cells are as many as a gateway lists for resumes that have nothing to do with its own.
-	maxVisited = 2
 )
 
 type scope struct {
@@ -205,6 +200,11 @@ func (s *Gateway) updateCells(now clock.Time) bool {
 	for back := range serves {
 		c.served[c.behind(back)] = true
 	}
+	for _, l := range s.view.listed {
+		if c.Forming(now) && l.HeardAt == 0 && l.peer.Session() == nil { // it came before the gateway could tell
+			s.release(l)
+		}
+	}
 	s.contacts = s.findContacts()
 	return true
 }
@@ -239,12 +239,15 @@ func (s *Gateway) tendScope(now clock.Time) {
 	}
 }
 
-func (s *Gateway) markForeign() {
+func (s *Gateway) markForeign(now clock.Time) {
 	c, onHost := &s.scope, map[string]int{}
 	for _, l := range s.view.listed {
 		onHost[l.Host] += len(l.names)
-		l.Foreign = !c.uses(l.process)
-		l.used = l.used || !l.Foreign
+		if l.Foreign = !c.uses(l.process); !l.Foreign {
+			l.usedUntil = clock.Never
+		} else {
+			l.usedUntil = min(l.usedUntil, now)
+		}
 	}
 	for _, l := range s.view.listed {
 		l.Unlisted = c.StagesOn(l.Host) - onHost[l.Host]
@@ -271,83 +274,12 @@ func (s *Gateway) listWanted(now clock.Time) {
 			}
 		}
 	}
+	s.listAll(unlisted, now)
+}
+
+func (s *Gateway) listAll(unlisted []*cells.Process, now clock.Time) {
 	slices.SortFunc(unlisted, func(a, b *cells.Process) int { return cmp.Compare(a.Record.Name, b.Record.Name) })
-	for _, p := range unlisted {
+	for _, p := range slices.Compact(unlisted) {
 		s.listIfAlike(p.Record, p.Info, now)
-	}
-}
-
-// visit lists all holders that may have a resume's state. That is where its cursor says, or else its last owner
-// has moved it since, to a holder of that owner's cell.
-//
-// Other cells' resumes come when their own gateways are late or still starting. A gateway that took them all would dial
-// the whole fleet, and be late too. So it may return a refusal.
-func (s *Gateway) visit(where owner.Whereabouts, now clock.Time) error {
-	c := &s.scope
-	if where.Generation == 0 || c.Count() == 1 || (cell{s}).CutOff(now) {
-		return nil
-	}
-	var sought []int
-	add := func(role roster.Role, bits uint32) {
-		if p := c.Marked(role, bits); p != nil {
-			sought = append(sought, p.Cell())
-		}
-	}
-	add(roster.Gateway, where.Series())
-	for _, bits := range where.Holders {
-		add(roster.Stage, bits)
-	}
-	isListed := func(cell int) bool {
-		_, visited := c.visited[cell]
-		return visited || c.served[cell] && !c.Forming(now)
-	}
-	if len(sought) > 0 && !slices.ContainsFunc(sought, isListed) && (len(c.visited) >= maxVisited || c.Forming(now)) {
-		return &placement.OverloadedError{Cause: "this gateway cannot reach the stream's cell now", RetryAfter: time.Second}
-	}
-	s.visitCells(sought, now)
-	return nil
-}
-
-// widenVisit is for a resume whose state has moved. If its last owner had cells that this gateway does not know, the
-// state may be anywhere.
-// Any client can make up an owner that nobody knows, so that counts only in a signed cursor.
-func (s *Gateway) widenVisit(g *owner.Generation, now clock.Time) {
-	c := &s.scope
-	differs := g.Resumed()
-	if last := c.Marked(roster.Gateway, g.Earlier().Series()); last != nil {
-		differs = last != c.self && last.Info.Deal != c.Deal()
-		if successors, known := c.Successors(last.Info); differs && known {
-			s.visitCells(successors, now)
-			return
-		}
-	}
-	var sought []int
-	for cell := 0; cell < c.Count() && differs; cell++ {
-		sought = append(sought, cell)
-	}
-	s.visitCells(sought, now)
-}
-
-func (s cell) VisitOrphans(now clock.Time) {
-	var sought []int
-	for cell := range s.scope.Count() {
-		if s.serverOf(cell) != cell {
-			sought = append(sought, cell)
-		}
-	}
-	s.visitCells(sought, now)
-}
-
-func (s *Gateway) visitCells(sought []int, now clock.Time) {
-	c := &s.scope
-	before := len(c.visited)
-	for _, cell := range sought {
-		if !c.served[cell] {
-			c.visited[cell] = now
-		}
-	}
-	if len(c.visited) > before {
-		s.listWanted(now)
-		s.settleView(now)
 	}
 }

@@ -42,7 +42,7 @@ type listing struct {
 	info         roster.Info
 	process      *cells.Process
 	unusedSince  clock.Time // see foreignTime
-	used         bool       // it has not always been foreign
+	usedUntil    clock.Time // when it became foreign, or 0 if it always was
 	conduct      conduct
 	allowance    int // see placement.Fleet.Allowance
 	exemption    placement.Exemption
@@ -218,7 +218,7 @@ func (s *Gateway) settleView(now clock.Time) {
 		holders, v.hosts[l.Host], v.publicNames[roster.PublicName(l.Name)] = append(holders, &l.Holder), true, true
 		return false
 	})
-	s.markForeign()
+	s.markForeign(now)
 	s.health.Set(holders)
 	rank, gateways := s.colleagues()
 	s.fleet.Divided = s.scope.Count() > 1
