@@ -256,7 +256,8 @@ func (s *Gateway) countAnswers(stage int) {
 	q.all, q.home = progress{answered: q.sent}, progress{answered: q.sent}
 	for _, h := range s.fleet.Column(stage) {
 		l := listingOf(peerOf(h))
-		if q.skipOthers(l); s.health.Absent(h) {
+		q.skipOthers(l)
+		if s.health.Absent(h) {
 			s.noteUnanswered(l)
 			l.excused = q.last
 			continue

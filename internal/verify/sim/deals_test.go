@@ -9,12 +9,13 @@ import (
 )
 
 // eightCells has stages for eight cells, each with six of them, and no gateway yet.
-func eightCells(t *testing.T) *script {
+func eightCells(t *testing.T, change ...func(*setup)) *script {
 	t.Helper()
 	t.Parallel()
-	return newScript(t, func(s *setup) {
+	divided := func(s *setup) {
 		s.stages, s.replicas, s.gateways, s.cellSize = 2, 24, 0, cells.Size{Stages: 6, Peers: 3, Gateways: 2}
-	})
+	}
+	return newScript(t, append([]func(*setup){divided}, change...)...)
 }
 
 func (s *script) expectOneDeal() {
@@ -243,4 +244,41 @@ func TestStagesThatTrickleInAreUsedAtOnce(t *testing.T) {
 		s.runFor(700 * time.Millisecond)
 		s.expect(len(s.gateway().owner.Peers()) == 2*(replica+1), "measured: it lists %d of %d stages", len(s.gateway().owner.Peers()), 2*(replica+1))
 	}
+}
+
+func TestWaitingLoadDoesNotLandOnAFleetsFirstStages(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, func(s *setup) {
+		s.stages, s.replicas, s.gateways, s.cellSize = 2, 2, 4, cells.Size{Stages: 6, Peers: 3, Gateways: 2}
+	})
+	for replica := 2; replica < 6; replica++ {
+		s.join(replica)
+		s.runFor(300 * time.Millisecond)
+		s.expect(!slices.ContainsFunc(s.liveGateways(), (*process).admits), "measured: a gateway takes requests at replica %d", replica)
+	}
+	s.runFor(2 * time.Second)
+	s.expect(s.gateway().admits() && s.gateway().owner.Stats().Cells == 2, "the fleet has not come to serve in two cells")
+}
+
+// Each stream has its holders in several of the new cells.
+func TestResumesAfterANewDealListOnlyTheHoldersThatTheyName(t *testing.T) {
+	s := eightCells(t, func(s *setup) { s.cost = 100 * time.Microsecond })
+	for i := range 16 {
+		s.startGateway(i)
+	}
+	s.runFor(3 * cells.SettleTime)
+	for _, gateway := range s.liveGateways() {
+		s.streamingVia(gateway, 2500)
+	}
+	s.shuffleCells()
+	s.runFor(40 * time.Second)
+	before := s.mostListed(100 * time.Millisecond)
+	questions := s.countQuestions()
+	for _, c := range s.clients {
+		c.resume()
+	}
+	most := s.mostListed(time.Second)
+	s.expect(most <= before+4, "measured: a gateway listed %d stages, and %d before", most, before)
+	s.expect(*questions <= (6+2)*len(s.clients), "measured: %d holders were asked about %d resumes", *questions, len(s.clients))
+	s.finishSmoothly()
 }

@@ -29,13 +29,19 @@ var cellsMutants = []policyMutant{
 		{"gateway/cells/dealing.go", "maxUnsettled/2/time.Duration(l.size.Stages)", "maxUnsettled"},
 	}},
 	{"few cells are visited", "TestTheFirstGatewayToReturnDoesNotDialEveryResumesCell", []patch{
-		{"gateway/steer/scope.go", "maxVisited = 2", "maxVisited = 8"},
+		{"gateway/steer/visits.go", "maxVisited = 2", "maxVisited = 8"},
 	}},
 	{"the previous deal is kept", "TestResumesDialNoOtherCellAfterANewDealThatMovesNoStage", []patch{
-		{"gateway/steer/scope.go", "differs && known", "differs && known && false"},
+		{"gateway/steer/visits.go", "cell < c.Count() && !known", "cell < c.Count() && (!known || len(former) > 0)"},
 	}},
 	{"visitors' holders are not asked", "TestAResumeFromHomeAsksNoHolderThatIsListedForAnother", []patch{
-		{"gateway/steer/questions.go", "return !q.search.atHome ||", "return true ||"},
+		{"gateway/steer/questions.go", "return q.ground.has(l)", "return true"},
+	}},
+	{"a deal's strays are listed alone", "TestResumesAfterANewDealListOnlyTheHoldersThatTheyName", []patch{
+		{"gateway/steer/visits.go", "case last != nil &&", "case false &&"},
+	}},
+	{"a forming fleet takes no request", "TestWaitingLoadDoesNotLandOnAFleetsFirstStages", []patch{
+		{"gateway/steer/admission.go", "a.accepted == 0 && s.AwaitsDeal()", "false"},
 	}},
 	{"a lost deal is put back", "TestTheDealOutlastsTheDirectory", []patch{
 		{"gateway/steer/deal.go", "stored.Serial < own.Serial", "false"},

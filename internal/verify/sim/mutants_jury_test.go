@@ -153,7 +153,7 @@ var juryMutants = []policyMutant{
 		{"gateway/steer/vacancies.go", "s.view.vacate(lost)", "_ = lost"},
 	}},
 	{"a resume from guests goes to its last owner's cell", "TestAResumeFindsTheGuestsOfAnotherCell", []patch{
-		{"gateway/steer/bids.go", "where.Series()); last != nil", "where.Series()); false"},
+		{"gateway/steer/visits.go", "add(last.Cell())", ""},
 	}},
 	{"hearsay ends with no loss", "TestTheDirectorysReturnCostsNoHolderItsWork", []patch{
 		{"gateway/steer/introductions.go", " && !wire.Ungranted(change.Epoch)", ""}, {"gateway/steer/introductions.go", "len(l.names) == 0 && ", "false && "},
