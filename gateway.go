@@ -20,6 +20,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/steer"
 	"fernhollow.example/baton/internal/operate/control"
 	"fernhollow.example/baton/internal/operate/opinion"
+	"fernhollow.example/baton/internal/operate/timesheet"
 	"fernhollow.example/baton/internal/process"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -190,6 +191,7 @@ type Gateway struct {
 	deliveryWait  atomic.Int64 // a time.Duration
 	frontRefusals atomic.Uint64
 	verdicts      atomic.Pointer[opinion.Verdicts]
+	meter         timesheet.Meter
 
 	// Guarded by the node's lock.
 	owner  *steer.Gateway
@@ -200,6 +202,7 @@ type Gateway struct {
 	resumes  cursor.Ledger
 	troubles troubles
 	controls control.Controls
+	phases   timesheet.Phases
 }
 
 // StartGateway returns once the gateway holds its name, or serves as a guest, and knows the cluster. ctx bounds only that.
@@ -240,6 +243,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		g.hooks.finish()
 		p.Finish()
 	})
+	g.meter.Start(p.Node.Context(), g.readTotals)
 	g.recallControls()
 	g.booksKnown = g.keepBooks()
 	go g.keepTradingControls()
