@@ -173,6 +173,8 @@ func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.
 		return nil, fmt.Errorf("%w: this gateway cannot reach the directory", placement.ErrNoLiveStage)
 	case s.sendsAway(): // among many holders, some are not suspected yet
 		return nil, fmt.Errorf("%w: this gateway is cut off from the cluster", placement.ErrNoLiveStage)
+	case a.accepted == 0 && s.AwaitsDeal(): // all the waiting load would land on the first few stages, in no cell
+		return nil, fmt.Errorf("%w: the fleet is still being divided into cells", placement.ErrNoLiveStage)
 	case live >= share*float64(s.config.MaxGenerations):
 		return nil, overloaded(fmt.Sprintf("this gateway runs its limit of %d generations", s.config.MaxGenerations))
 	case float64((own.positions+request.Positions)*model.TokenBytes) > share*maxHistoryBytes:
@@ -222,7 +224,9 @@ func (s *Gateway) generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	if request.Batch { // its holders reserve for the growth, since no gateway allows for that
 		request.Expected += request.Growth
 	}
-	s.visit(r.Earlier, now)
+	if err := s.visit(r.Earlier, now); err != nil {
+		return nil, err
+	}
 	s.findWarm(&request, r.Earlier, r.Names.Chunks, now)
 	own.demand.expect(request.Expected, request.Expected-len(r.Prompt))
 	request.Contested = r.Contested || a.contested()
