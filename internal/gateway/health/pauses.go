@@ -46,10 +46,19 @@ func (d *Detector) noteQueue(h *Holder, now clock.Time) {
 }
 
 // mayPause is for how long a suspect may only be pausing. Machines pause one by one, so that does not explain a silent zone.
-func (d *Detector) mayPause(h *Holder) time.Duration {
-	more := pauseTail * h.domain.pauses.lately(h.suspectedAt)
-	if more < d.config.Permit/wakingLooks || h.InSilentZone() {
+//
+// A host's pause stops the whole machine, and is far commoner than a loss of power. So a machine that is
+// silent by itself gets half a permit more than a process whose neighbours are heard.
+func (d *Detector) mayPause(h *Holder) (silence time.Duration) {
+	if h.InSilentZone() {
 		return 0
 	}
-	return min(d.beatDue(h)+d.answerTime(h)+more, cutTime)
+	if d.machines && h.domain.heardAt < h.suspectedAt {
+		headStart := max(h.Link.Silence(d.judgedAt)-(d.judgedAt-h.domain.heardAt), 0) // its neighbours were heard later
+		silence = min(headStart, slowestBeat(d.Permit(h))) + d.config.Permit*3/2
+	}
+	if more := pauseTail * h.domain.pauses.lately(h.suspectedAt); more >= d.config.Permit/wakingLooks {
+		return max(silence, min(d.beatDue(h)+d.answerTime(h)+more, cutTime))
+	}
+	return silence
 }

@@ -21,23 +21,26 @@ var stageShapes = map[string]func(*workload){
 
 func TestASilentMachineIsGivenUpLittleOverAPermitLater(t *testing.T) {
 	for name, shape := range stageShapes {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			for seed := range uint64(4) {
-				file := zonedWorkload(6, faultPlan{Do: "pause", Target: "machine", For: 1})
-				shape(file)
-				file.Seed, file.Duration = file.Seed+seed, 6
-				r, early := newReplay(file, replayOptions{trace: tracer()}), 0.0
-				r.at(5.165, func() { early = r.evictions() })
-				if r.run(); early == 0 || early < r.evictions() {
-					t.Errorf("measured: seed %d: after 165 ms, %v of %v stages had lost their work", seed, early, r.evictions())
+		// One that is silent by itself may be paused by its host.
+		for target, within := range map[string]time.Duration{"zone": 165 * time.Millisecond, "machine": 195 * time.Millisecond} {
+			t.Run(name+"/"+target, func(t *testing.T) {
+				t.Parallel()
+				for seed := range uint64(4) {
+					file := zonedWorkload(6, faultPlan{Do: "pause", Target: target, For: 1})
+					shape(file)
+					file.Seed, file.Duration = file.Seed+seed, 6
+					r, early := newReplay(file, replayOptions{trace: tracer()}), 0.0
+					r.at(5+seconds(within.Seconds()), func() { early = r.evictions() })
+					if r.run(); early == 0 || early < r.evictions() {
+						t.Errorf("measured: seed %d: after %v, %v of %v stages had lost their work", seed, within, early, r.evictions())
+					}
 				}
-			}
-		})
+			})
+		}
 	}
 }
 
-func TestAMachinesFirstPauseWithinAPermitCostsItNoWork(t *testing.T) {
+func TestAMachinesFirstPauseOfOverAPermitCostsItNoWork(t *testing.T) {
 	for name, shape := range stageShapes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -47,7 +50,7 @@ func TestAMachinesFirstPauseWithinAPermitCostsItNoWork(t *testing.T) {
 				file.Faults, file.Seed, file.Duration = nil, file.Seed+seed, 6
 				r := newReplay(file, replayOptions{trace: tracer()})
 				for i, h := range r.stageHosts {
-					r.at(3+seconds(i)*0.411, func() { r.stopHost(h, r.world.permit-time.Millisecond) })
+					r.at(3+seconds(i)*0.411, func() { r.stopHost(h, r.world.permit*5/4) })
 				}
 				if r.run(); r.evictions() > 0 {
 					t.Errorf("measured: seed %d: %v stages lost their work", seed, r.evictions())
