@@ -60,6 +60,22 @@ func (d *Detector) choosePermit(h *Holder) (permit, answerTime time.Duration) {
 	return d.allowForDelays(h, max(d.config.Permit, forLoad)), d.allowForDelays(h, max(d.config.Permit, forLoad/2))
 }
 
+// reviewPermit is for an idle holder, which may not report for half a minute. If its last report came in a hiccup, its
+// loss would take seconds to find. So it gets no longer than it would now, or than a neighbour that has reported since.
+func (d *Detector) reviewPermit(h *Holder) {
+	if h.permit <= d.config.Permit {
+		return
+	}
+	permit, answerTime := d.choosePermit(h)
+	if other := h.domain.lastHeard; d.machines && other != nil && other.HeardAt > h.HeardAt {
+		permit, answerTime = min(permit, d.Permit(other)), min(answerTime, d.answerTime(other))
+	}
+	if permit < h.permit {
+		h.permit, h.answerTime = permit, min(h.answerTime, answerTime)
+		h.heartbeat = d.chooseBeat(h)
+	}
+}
+
 func (d *Detector) permitForLoad(h *Holder) time.Duration {
 	perCore := time.Duration(d.perCore(h) * float64(max(h.Report.Owners, 1)) * float64(permitPerProcess))
 	return max(perCore, time.Duration(d.watched)*permitPerWatched)

@@ -90,6 +90,7 @@ func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 	running, awaited := h.Link.Running() > 0, h.Link.Awaited()
 	if !h.judged() || !running && !awaited {
 		h.suspect, h.unanswered = h.suspect && (awaited || h.down), 0
+		d.reviewPermit(h)
 		d.refresh(h, now)
 		return false
 	}

@@ -65,8 +65,8 @@ func (w *watch) knock(g *gateway, inTouch bool) {
 	if !inTouch {
 		m.knockedAt = 0
 	}
-	address, _ := m.path()
-	if address == "" || g.state != beating || g.quiet <= tick || g.quiet > w.freeze || time.Since(g.heardAt) < knockAfter {
+	address, _ := m.path() // A lone gateway's streams have nowhere to go.
+	if address == "" || len(w.gateways) == 1 || g.state != beating || g.quiet <= tick || g.quiet > w.freeze || time.Since(g.heardAt) < knockAfter {
 		return
 	}
 	if inTouch && m.knockedAt == 0 {

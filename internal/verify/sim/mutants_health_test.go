@@ -19,6 +19,9 @@ var healthMutants = []policyMutant{
 	{"a silent zone is judged whole", "TestASilentZonesIdleHoldersAreJudgedBeforeAnyResumeComes", []patch{
 		{"gateway/health/witnesses.go", " || h.InSilentZone()", ""},
 	}},
+	{"an idle holder's permit shrinks", "TestZoneThatKeepsFailingIsTrustedLaterEachTime", []patch{
+		{"gateway/health/silence.go", "d.reviewPermit(h)", ""},
+	}},
 	{"streams before copies", "TestStreamsGoOnBeforeTheirStandbysAreMadeAgain", []patch{
 		{"gateway/steer/copies.go", "!s.recovering() && ", ""},
 	}},
