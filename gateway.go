@@ -159,6 +159,8 @@ type GatewayConfig struct {
 	OnMove func(Move)
 	// OnRecovery is told what moves have cost a generation, once it gives tokens again or ends.
 	OnRecovery func(Recovery)
+	// OnResumption is told when a stream from another gateway has its first token here.
+	OnResumption func(Resumption)
 	// OnEnd gets the trace of each generation that ends.
 	OnEnd func(Trace)
 	// TraceGaps fills [Trace.Gaps] in. It is off because the history does not keep them; see journal/telemetry.md.
@@ -243,7 +245,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		g.hooks.finish()
 		p.Finish()
 	})
-	g.meter.Start(p.Node.Context(), g.readTotals)
+	g.startMeter()
 	g.recallControls()
 	g.booksKnown = g.keepBooks()
 	go g.keepTradingControls()

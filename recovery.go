@@ -12,6 +12,25 @@ type Recovery struct {
 	// Wait is its longest wait between tokens meanwhile, or 0 for batch work. Failed means that it ended in an error.
 	Wait   time.Duration
 	Failed bool
+	// At is when the token came that ended that wait. It is zero if none did.
+	At time.Time
+}
+
+// Resumption is a stream that has come from another gateway, and has had a token here.
+type Resumption struct {
+	// From is a number that is the same for all streams of one gateway's process.
+	From uint32
+	// Issued is when its cursor was, by that gateway's clock. It Arrived here, and had its token At.
+	Issued, Arrived, At time.Time
+}
+
+// noteResumption takes a generation's first token.
+func (k *sink) noteResumption() {
+	if hook := k.gateway.config.OnResumption; hook != nil && k.seen > 0 && k.tier > Batch {
+		resumption := k.story.resumption
+		resumption.Arrived, resumption.At = k.story.began, time.Now()
+		k.gateway.hooks.add(func() { hook(resumption) })
+	}
 }
 
 func (k *sink) beginRecovery(move Move) {
@@ -26,17 +45,21 @@ func (k *sink) beginRecovery(move Move) {
 
 // recoverBy takes the wait for a token that has just come.
 func (k *sink) recoverBy(wait span) {
-	k.noteRecoveryWait(wait)
+	if k.noteRecoveryWait(wait) {
+		k.recovery.At = time.Now()
+	}
 	k.recovering--
 	if k.recovering == 0 {
 		k.endRecovery(false)
 	}
 }
 
-func (k *sink) noteRecoveryWait(wait span) {
-	if k.midStream() && k.tier > Batch {
-		k.recovery.Wait = max(k.recovery.Wait, wait.length())
+// noteRecoveryWait reports whether a wait is the longest so far.
+func (k *sink) noteRecoveryWait(wait span) (longest bool) {
+	if longest = k.midStream() && k.tier > Batch && wait.length() > k.recovery.Wait; longest {
+		k.recovery.Wait, k.recovery.At = wait.length(), time.Time{}
 	}
+	return longest
 }
 
 func (k *sink) endRecovery(failed bool) {

@@ -77,6 +77,7 @@ func newStream(g *Gateway, request *Request, place cursor.Place, brought cursor.
 		story: story{
 			id: place.ID, requestID: request.RequestID, clientName: request.ClientName, caller: request.Caller,
 			promptTokens: len(request.Prompt), seenTokens: len(request.Seen),
+			resumption: Resumption{From: brought.Where.Series(), Issued: brought.Issued},
 		},
 	}
 }
@@ -260,10 +261,11 @@ func (k *sink) Token(token Token, note []byte, now clock.Time) {
 	k.lastAt = now
 	k.timeToken(wait.length())
 	if first {
-		k.story.firstAt, k.story.firstSlowest = now, k.slowest(wait)
+		k.story.firstAt, k.story.firstCourse = now, k.course(wait)
 		k.countPrompt(-1)
+		k.noteResumption()
 	} else if wait.length() > k.longest.length() {
-		k.longest, k.story.gapSlowest = wait, k.slowest(wait)
+		k.longest, k.story.gapCourse = wait, k.course(wait)
 	}
 	if !first && k.gateway.config.TraceGaps {
 		k.noteGap(wait)

@@ -67,14 +67,19 @@ func usageReader(engine model.Engine) func() cputime.Usage {
 	}
 }
 
-func (g *Gateway) readTotals() *timesheet.Totals {
-	n, cpu := g.process.Node, cputime.Read()
-	t := &timesheet.Totals{
-		Name: n.Name(), IsSource: sourceOf(g.spec.Stages), Traffic: n.Traffic(), Ran: cpu.Ran, Starved: cpu.Queued,
-		Threads: min(runtime.GOMAXPROCS(0), runtime.NumCPU()),
-	}
-	n.Inspect(func(now clock.Time) { t.At, t.Phases = now, g.phases })
-	return t
+// startMeter needs a gateway that listens.
+func (g *Gateway) startMeter() {
+	n, isSource, stalls := g.process.Node, sourceOf(g.spec.Stages), new(timesheet.Stalls)
+	go stalls.Watch(n.Context())
+	g.meter.Start(n.Context(), func() *timesheet.Totals {
+		cpu := cputime.Read()
+		t := &timesheet.Totals{
+			Name: n.Name(), IsSource: isSource, Traffic: n.Traffic(), Ran: cpu.Ran, Starved: cpu.Queued, Stalled: stalls.Total(),
+			Threads: min(runtime.GOMAXPROCS(0), runtime.NumCPU()),
+		}
+		n.Inspect(func(now clock.Time) { t.At, t.Phases = now, g.phases })
+		return t
+	})
 }
 
 // timeToken counts the wait for a token that has come. Batch work is promised no pace.

@@ -93,6 +93,9 @@ type Move struct {
 	// WaitedFor is the last thing that the gateway waited for before that, such as "witnesses".
 	Silent    time.Duration `json:"silent_ns,omitempty"`
 	WaitedFor string        `json:"waited_for,omitempty"`
+	// It was Suspected after so much of that silence, and FencedAt is its end. The history keeps neither.
+	Suspected time.Duration `json:"-"`
+	FencedAt  time.Time     `json:"-"`
 	// Position is where To went on.
 	Position int `json:"position"`
 }
@@ -110,8 +113,9 @@ type story struct {
 	moves                    []Move
 	gaps                     []span
 	caller                   TraceContext
+	resumption               Resumption // with what its cursor says
 	preemptions              []Preemption
-	firstSlowest, gapSlowest Slowest // at the ends of those waits
+	firstCourse, gapCourse   course // at the ends of those waits
 }
 
 func placementOf(holder link.Identity) Placement {
@@ -122,6 +126,9 @@ func (s *story) add(m owner.Move) Move {
 	move := Move{
 		ID: s.id.String(), At: time.Now(), Stage: m.Stage, From: placementOf(m.From), To: placementOf(m.To),
 		Reason: m.Reason, Silent: m.Silence.Lasted, WaitedFor: m.Silence.WaitedFor, Position: m.Position,
+	}
+	if move.Suspected = m.Silence.Suspected; m.Silence.FencedAt > 0 {
+		move.FencedAt = move.At.Add(m.Silence.FencedAt - clock.Now())
 	}
 	s.moves = append(s.moves[max(len(s.moves)+1-maxMoves, 0):], move)
 	return move

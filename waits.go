@@ -35,6 +35,8 @@ type Wait struct {
 	Causes []string `json:"causes,omitempty"`
 	// Slowest is set if one stage accounts for much of the wait.
 	Slowest Slowest `json:"slowest,omitzero"`
+	// Network is set if the way round its route does.
+	Network Network `json:"network,omitzero"`
 }
 
 // Slowest is the stage of a route whose steps took longest, by the stages' own reports.
@@ -119,13 +121,13 @@ func publicName(name string) string { return strings.TrimSuffix(name, roster.Inc
 func (k *sink) waits(now clock.Time) (first, longest Wait) {
 	story, open := &k.story, span{k.lastAt, now}
 	if len(k.tokens) == 0 {
-		return k.explain(open, k.slowest(open), story.promptCause(k.reused)), Wait{}
+		return k.explain(open, k.course(open), story.promptCause(k.reused)), Wait{}
 	}
-	gap, slowest := k.longest, story.gapSlowest
+	gap, course := k.longest, story.gapCourse
 	if open.length() > gap.length() {
-		gap, slowest = open, k.slowest(open)
+		gap, course = open, k.course(open)
 	}
-	return k.explain(span{story.beganAt, story.firstAt}, story.firstSlowest, story.promptCause(k.reused)), k.explain(gap, slowest, nil)
+	return k.explain(span{story.beganAt, story.firstAt}, story.firstCourse, story.promptCause(k.reused)), k.explain(gap, course, nil)
 }
 
 func (k *sink) noteGap(gap span) {
@@ -146,19 +148,29 @@ func (k *sink) gaps(now clock.Time) (gaps []Wait) {
 		return nil
 	}
 	for _, gap := range k.story.gaps {
-		gaps = append(gaps, k.explain(gap, Slowest{}, nil))
+		gaps = append(gaps, k.explain(gap, course{}, nil))
 	}
 	if open := (span{k.lastAt, now}); k.standsOut(open) {
-		gaps = append(gaps, k.explain(open, k.slowest(open), nil))
+		gaps = append(gaps, k.explain(open, k.course(open), nil))
 	}
 	return gaps
 }
 
-// slowest must be called as a wait ends, or while it lasts: only the latest reports are kept.
-func (k *sink) slowest(wait span) (slowest Slowest) {
+// course is what a route's stages and links were like during a wait.
+type course struct {
+	slowest Slowest
+	network Network
+}
+
+// course must be called as a wait ends, or while it lasts: only the latest reports are kept.
+func (k *sink) course(wait span) course {
 	if wait.length() < leastSlowStep {
-		return slowest
+		return course{}
 	}
+	return course{k.slowest(wait), k.network(wait)}
+}
+
+func (k *sink) slowest(wait span) (slowest Slowest) {
 	for _, holder := range k.route {
 		step := k.gateway.owner.StepTime(holder.Name, wait.from).Round(waitPrecision)
 		if step > slowest.Step {
@@ -174,8 +186,8 @@ func (k *sink) slowest(wait span) (slowest Slowest) {
 }
 
 // explain gives the faults in a wait, and then its ordinary cause, which may be nil.
-func (k *sink) explain(s span, slowest Slowest, ordinary func() string) Wait {
-	wait := Wait{After: max(s.from-k.story.beganAt, 0).Round(waitPrecision), Duration: s.length().Round(waitPrecision), Slowest: slowest}
+func (k *sink) explain(s span, course course, ordinary func() string) Wait {
+	wait := Wait{After: max(s.from-k.story.beganAt, 0).Round(waitPrecision), Duration: s.length().Round(waitPrecision), Slowest: course.slowest, Network: course.network}
 	if wait.Duration < notableWait {
 		return wait
 	}
@@ -201,7 +213,7 @@ func (k *sink) explain(s span, slowest Slowest, ordinary func() string) Wait {
 	switch {
 	case ordinary != nil:
 		add(ordinary())
-	case len(wait.Causes) == 0:
+	case len(wait.Causes) == 0 && wait.Network == (Network{}):
 		add("no fault was seen, so the stages were busy with other work, or the model is slow")
 	}
 	return wait

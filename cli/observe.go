@@ -48,7 +48,7 @@ func (c *gatewayCommand) observe(config *baton.GatewayConfig) (*gatewayObserver,
 		return nil, fmt.Errorf("%w (choose another folder with --history)", err)
 	}
 	config.OnNews, config.OnRecovery = o.page.News, o.page.AddRecovery
-	config.OnStatus = o.page.Status
+	config.OnStatus, config.OnResumption = o.page.Status, o.page.AddResumption
 	config.OnTieredToken = o.waits.Observe
 	config.OnStart, config.OnEnd, config.OnSearch = o.history.AddTrace, o.history.AddTrace, o.history.Search
 	config.OnMove = func(move baton.Move) {

@@ -100,8 +100,7 @@ type Node struct {
 	announced  func(meta []byte) []byte // see Announce
 	alarm      *clock.Alarm
 	wakeAt     clock.Time
-	late       time.Duration // see Traffic
-	resumeAt   clock.Time    // when postponed messages go
+	resumeAt   clock.Time // when postponed messages go
 
 	dialErrors map[string]error // by address
 	drainedAs  map[uint64]bool  // the instances that were asked to drain

@@ -132,7 +132,7 @@ func (n *Node) wakeBy(deadline clock.Time) {
 }
 
 func (n *Node) keepTime() {
-	for rang := n.rang; n.alarm.Wait(); {
+	for rang := func(clock.Time) { n.wakeAt = clock.Never }; n.alarm.Wait(); {
 		n.Do(rang)
 	}
 }

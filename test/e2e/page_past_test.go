@@ -51,7 +51,7 @@ func TestLivePageKeepsACrashApartFromAnEarlierHiccup(t *testing.T) {
 	stream := open(t, newClient(t, r.cluster.URLs(), expectations{}), "a hiccup", endless)
 	victim := r.busy(2).Name
 	wake := r.freeze(victim)
-	page.awaitIncident("Failover from " + victim)
+	page.awaitIncident("Failover from " + victim + `.*noticed after \d.*fenced after \d.*taken over after \d.*of 1 stream, half had a token after \d.* all after \d`)
 	wake()
 	stream.Close()
 	page.await(`$("#control").innerText.includes("0 generations")`)

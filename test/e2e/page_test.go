@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
@@ -21,6 +22,7 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/memory"
+	"fernhollow.example/baton/internal/operate/control"
 	"fernhollow.example/baton/internal/operate/dashboard"
 	"fernhollow.example/baton/internal/operate/metrics"
 	"fernhollow.example/baton/internal/operate/operator"
@@ -217,3 +219,18 @@ func TestAnotherWebPageCannotUseTheLivePage(t *testing.T) {
 		t.Errorf("another page has framed %q", framed)
 	}
 }
+
+func TestCordonsHideNoFaultFromALargeFleetsList(t *testing.T) {
+	page := newTab(t)
+	page.MustNavigate(servePage(t, cordonedFleet{largeFleet{[]roster.Opinion{{Replica: 249, Stage: 3, State: "unreachable"}}}}))
+	page.await(`$$(".cell.cordoned").length > 900 && $("#exceptions li").innerText.startsWith("fake/r249/s3 unreachable")`)
+}
+
+// cordonedFleet has its one host cordoned.
+type cordonedFleet struct{ largeFleet }
+
+func (cordonedFleet) Controls(context.Context) ([]byte, error) {
+	return json.Marshal(control.Controls{Cordons: []control.Place{{Host: "<b>host</b>"}}})
+}
+
+func (cordonedFleet) SwapControls(context.Context, []byte, []byte) (bool, error) { return false, nil }

@@ -32,7 +32,8 @@ type Peer struct {
 	permit   permit
 	reason   string // why the permit is revoked
 	silence  Silence
-	died     bool // the process seems to have ended
+	fencedAt clock.Time // when it last lost running work
+	died     bool       // the process seems to have ended
 	bindings []*Binding
 	// running counts the current bindings, leaving those of them that are being handed over, and
 	// copies the spares that are catching up, on this holder or from it.
@@ -202,6 +203,7 @@ func (o *Owner) evict(p *Peer, now clock.Time) []*Binding {
 	lost := slices.Clone(p.bindings)
 	if p.running > 0 {
 		o.counts.Evictions++
+		p.fencedAt = now
 		facts := []any{"stage", p.Address.Name, "because", p.reason, "generations", p.running}
 		if p.reason == stoppedAnswering {
 			facts = append(facts, "silent", p.silence.Lasted.Round(time.Millisecond), "waited_for", p.silence.WaitedFor)

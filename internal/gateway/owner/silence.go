@@ -1,6 +1,10 @@
 package owner
 
-import "time"
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/sys/clock"
+)
 
 const stoppedAnswering = "it stopped answering"
 
@@ -8,6 +12,10 @@ const stoppedAnswering = "it stopped answering"
 type Silence struct {
 	// Lasted is how long it had not been heard.
 	Lasted time.Duration
+	// Suspected is how long it had not been heard when the gateway began to ask after it.
+	Suspected time.Duration
+	// FencedAt is when it lost its work.
+	FencedAt clock.Time
 	// WaitedFor is the last thing that the verdict waited for.
 	WaitedFor string
 }
@@ -23,5 +31,7 @@ func (b *Binding) silence() Silence {
 	if b.reason != stoppedAnswering {
 		return Silence{}
 	}
-	return b.peer.silence
+	silence := b.peer.silence
+	silence.FencedAt = b.peer.fencedAt
+	return silence
 }

@@ -50,7 +50,7 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 	}
 	if h.Revoke {
 		silent, waitedFor := h.Delay()
-		s.RevokeSilent(p, owner.Silence{Lasted: silent, WaitedFor: string(waitedFor)})
+		s.RevokeSilent(p, owner.Silence{Lasted: silent, Suspected: h.SuspectedAfter(), WaitedFor: string(waitedFor)})
 	} else if l.revoked {
 		s.Reinstate(p, now)
 	}

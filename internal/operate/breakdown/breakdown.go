@@ -86,10 +86,16 @@ type fleet struct {
 	members  []member
 	stages   []team
 	gateways team
+	short    map[int]bool // the stages that have fewer processes than they need
 }
 
 func of(report status.Report, model string, sheetOf func(status.Process) *timesheet.Sheet) Breakdown {
-	b, f := Breakdown{Model: model, Stages: []Row{}, Processes: []Row{}}, &fleet{}
+	b, f := Breakdown{Model: model, Stages: []Row{}, Processes: []Row{}}, &fleet{short: map[int]bool{}}
+	for _, need := range report.Needs {
+		if need.ModelName == model && need.Needed > float64(report.Serving(need)) {
+			f.short[need.Stage] = true
+		}
+	}
 	for i, p := range report.Nodes() {
 		if p.ModelName != model || p.State == status.Gone || p.Stage < 0 || p.Stage >= max(p.Stages, 1) {
 			continue

@@ -197,9 +197,10 @@ func (f *fleet) slowStages(explained map[string]bool) (findings []Finding) {
 		if explained[t.members[0].Name] && 2*len(explained) <= len(f.members) { // but a trouble that most have must not hide one stage's
 			continue
 		}
-		advice := "More processes would not shorten that by much: it needs faster engines, or fewer layers"
-		if t.working() >= full {
-			advice = fmt.Sprintf("Add processes for stage %d, or check why its engines are slower", stage)
+		// An engine that batches is always busy, and a token then waits for half a call. More processes would save only that.
+		advice := "Check why its engines are slower. More processes would save only the waiting"
+		if f.short[stage] || t.phases[timesheet.Queue].Mean() > t.phases[timesheet.Compute].Mean() {
+			advice = fmt.Sprintf("Add processes for stage %d", stage)
 		}
 		findings = append(findings, Finding{
 			Kind: "stage", What: fmt.Sprintf("Stage %d is the bottleneck", stage), Advice: advice, Names: namesOf(t.members), cost: t.stay(),

@@ -54,7 +54,7 @@ func (g gateway) sees(seconds float64, changes ...directory.Change) {
 
 // Move is off a holder whose epoch is not known.
 func (g gateway) Move(from, reason string, at time.Time) {
-	g.Recorder.Move(baton.Placement{Name: from}, reason, at)
+	g.Recorder.Move(baton.Move{From: baton.Placement{Name: from}, Reason: reason, At: at})
 }
 
 // second charges the second that ends at a time.
@@ -158,7 +158,7 @@ func TestACrashIsNotPartOfAnEarlierHiccup(t *testing.T) {
 
 func TestAFrozenStageThatIsMovedIsOneIncident(t *testing.T) {
 	g := newGateway(0)
-	g.Recorder.Move(baton.Placement{Name: "a", Epoch: 1}, "it stopped answering", at(0))
+	g.Recorder.Move(baton.Move{From: baton.Placement{Name: "a", Epoch: 1}, Reason: "it stopped answering", At: at(0)})
 	g.second(1, 0, 0)
 	g.Returns(func() []string { return []string{"a/incoming", "b"} }, at(1))
 	g.sees(2, gone("a"))

@@ -37,6 +37,7 @@ type Event struct {
 	Version  int       `json:"version"`
 	Subjects []Subject `json:"subjects,omitempty"`
 	Cost     Cost      `json:"cost"`
+	Course   Course    `json:"course,omitzero"`
 }
 
 type eventKey struct {

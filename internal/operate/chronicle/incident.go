@@ -32,6 +32,8 @@ type Incident struct {
 	// Why has the reasons that gateways gave.
 	Why  string `json:"why"`
 	Cost Cost   `json:"cost"`
+	// Timeline is nil if no stream is known to have moved, and in incidents that an earlier release saved.
+	Timeline *Timeline `json:"timeline,omitempty"`
 }
 
 // Incidents returns all incidents, newest first.
@@ -161,7 +163,7 @@ func (e Event) confirmed(all []Event) bool {
 
 func (g group) incident() Incident {
 	cause := g[0]
-	incident := Incident{Kind: cause.Kind, Planned: cause.Kind.planned(), Began: cause.Began, Cost: g.cost()}
+	incident := Incident{Kind: cause.Kind, Planned: cause.Kind.planned(), Began: cause.Began, Cost: g.cost(), Timeline: g.timeline()}
 	var gateways []string
 	var subjects []Subject
 	for _, event := range g {

@@ -101,6 +101,7 @@ func (r *Recorder) lose(tenant Tenant, cost Cost, at time.Time) {
 	defer r.mu.Unlock()
 	if tenant.Role != roster.Stage {
 		event := r.involve(GatewayLost, "", subject, at)
+		r.claimResumes(tenant.Series, event, at)
 		event.Cost.Cut, event.Cost.Held = event.Cost.Cut+cost.Cut, event.Cost.Held+cost.Held
 		r.chronicle.excuseIfSucceeded(tenant, at)
 		return

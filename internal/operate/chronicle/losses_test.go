@@ -14,7 +14,7 @@ import (
 const silent = "it stopped answering"
 
 func (g gateway) leaves(name string, epoch uint64, seconds float64) {
-	g.Recorder.Move(baton.Placement{Name: name, Epoch: epoch}, exited, at(seconds))
+	g.Recorder.Move(baton.Move{From: baton.Placement{Name: name, Epoch: epoch}, Reason: exited, At: at(seconds)})
 }
 
 func (g gateway) finds(name string, epoch uint64, state, reason string, seconds float64) {

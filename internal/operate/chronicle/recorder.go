@@ -40,6 +40,8 @@ type Recorder struct {
 	divided, noDirectory bool
 	// charged counts failures that moves have been charged with, and that no interval has had yet.
 	charged uint64
+	// resumes has the streams that have lately come from other gateways, by those gateways' series.
+	resumes map[uint32]*resumes
 }
 
 // openEvent is an event that may go on, or cost more.
@@ -50,12 +52,13 @@ type openEvent struct {
 	namedAt, heardAt time.Time
 	// unrecovered counts the moves whose cost has yet to come.
 	unrecovered int
+	stopwatch   stopwatch
 	changed     bool
 }
 
 // NewRecorder returns a recorder that writes to a chronicle.
 func NewRecorder(chronicle *Chronicle) *Recorder {
-	return &Recorder{chronicle: chronicle, ailments: map[string]ailment{}, listedAt: map[string]time.Time{}}
+	return &Recorder{chronicle: chronicle, ailments: map[string]ailment{}, listedAt: map[string]time.Time{}, resumes: map[uint32]*resumes{}}
 }
 
 // kindOfMove returns the kind and the reason of a move's event. Only a failover blames the holder.
@@ -73,9 +76,9 @@ func kindOfMove(reason string) (Kind, string) {
 }
 
 // Move records that a stage of a generation left a holder.
-func (r *Recorder) Move(from baton.Placement, reason string, at time.Time) {
-	kind, reason := kindOfMove(reason)
-	subject := r.chronicle.subject(from)
+func (r *Recorder) Move(move baton.Move) {
+	kind, reason := kindOfMove(move.Reason)
+	subject, at := r.chronicle.subject(move.From), move.At
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var event *openEvent
@@ -83,6 +86,7 @@ func (r *Recorder) Move(from baton.Placement, reason string, at time.Time) {
 		event = r.extend(kind, reason, at, at)
 	} else {
 		event = r.involve(kind, reason, subject, at)
+		event.stopwatch.move(move)
 	}
 	event.Cost.Moves++
 	event.unrecovered++
@@ -98,6 +102,9 @@ func (r *Recorder) Recovery(recovery baton.Recovery) {
 	for _, move := range recovery.Moves {
 		if event := r.eventOf(move); event != nil {
 			event.unrecovered--
+			if event.changed = true; event.Kind != Rebalancing && !slices.Contains(events, event) {
+				event.stopwatch.token(recovery.At)
+			}
 			events = append(events, event)
 		}
 	}
@@ -262,6 +269,7 @@ func (r *Recorder) charge(interval Interval) {
 	ofMoves := min(r.charged, interval.Failed)
 	r.charged, interval.Failed = r.charged-ofMoves, interval.Failed-ofMoves
 
+	r.forgetResumes(interval.To)
 	r.noteUnexplained(interval)
 	inOutage := r.hadNoLease(interval.From.Add(-interval.LongestWait))
 	for _, event := range r.open {
@@ -284,6 +292,7 @@ func (r *Recorder) Publish(gateway string, now time.Time) {
 			// The gateway's name is part of an event's key, so it stays though the gateway gets another.
 			event.Gateway, event.Version, event.changed = cmp.Or(event.Gateway, gateway), event.Version+1, false
 			copied := event.Event
+			copied.Course = event.stopwatch.course(event.unrecovered > 0)
 			copied.Subjects = slices.Clone(copied.Subjects)
 			changed = append(changed, copied)
 		}

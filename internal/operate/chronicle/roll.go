@@ -21,6 +21,8 @@ type Tenant struct {
 	Stage   int             `json:"stage,omitempty"`
 	PID     int             `json:"pid"`
 	URL     string          `json:"url,omitempty"`
+	// Series is a gateway's, by which its streams are known when they resume.
+	Series uint32 `json:"-"`
 	// Excused means that it drained, or that an operator does not expect it back.
 	Excused bool `json:"excused,omitempty"`
 	// ExitedAt is when this gateway saw it exit, which is a lease before the directory knows. Otherwise it is 0.
@@ -82,7 +84,7 @@ func (c *Chronicle) Apply(changes []directory.Change, now time.Time) (lost []Ten
 			}
 			c.put(Tenant{
 				Subject: Subject{Name: change.Name, Host: info.Host}, Epoch: change.Epoch,
-				Role: info.Role, Replica: info.Replica, Stage: info.Stage, PID: info.PID, URL: info.URL, Excused: info.Draining,
+				Role: info.Role, Replica: info.Replica, Stage: info.Stage, PID: info.PID, URL: info.URL, Series: info.Series, Excused: info.Draining,
 			})
 			if c.newcomers[change.Name].Equal(now) {
 				for _, missing := range c.selectTenants(Tenant.missing) {

@@ -85,10 +85,13 @@ func New() *Dashboard {
 }
 
 // AddMove is a gateway's OnMove hook.
-func (d *Dashboard) AddMove(move baton.Move) { d.recorder.Move(move.From, move.Reason, move.At) }
+func (d *Dashboard) AddMove(move baton.Move) { d.recorder.Move(move) }
 
 // AddRecovery is a gateway's OnRecovery hook.
 func (d *Dashboard) AddRecovery(recovery baton.Recovery) { d.recorder.Recovery(recovery) }
+
+// AddResumption is a gateway's OnResumption hook.
+func (d *Dashboard) AddResumption(resumption baton.Resumption) { d.recorder.Resumption(resumption) }
 
 // Start watches the cluster until ctx ends, and returns the handler of the paths under /live/.
 func (d *Dashboard) Start(ctx context.Context, config Config) http.Handler {

@@ -252,11 +252,13 @@ func TestARequestIDFindsEveryCompletionThatHadIt(t *testing.T) {
 	}
 	retry.LongestGap = baton.Wait{After: time.Second, Duration: 1500 * time.Millisecond, Causes: []string{"a pause"}}
 	retry.LongestGap.Slowest = baton.Slowest{Name: "fake/r0/s2", Step: time.Second, Others: 5 * time.Millisecond}
+	retry.LongestGap.Network = baton.Network{Least: 160 * time.Millisecond, Farthest: "fake/r1/s0", Host: "b", Zone: "east", RoundTrip: 80 * time.Millisecond}
 	s.AddTrace(ended(retry))
 	traces := s.Lookup(`../"ID":"17`)
 	wantOutcomes(t, traces, "interrupted completed")
 	text := Text(traces, time.UTC)
 	if strings.Contains(text, "resumed") || !strings.Contains(text, "its longest gap: 1.500 s, from +1.000 s\n    - a pause\n"+
+		"    - the network took at least 0.160 s: the farthest stage was fake/r1/s0 on b in zone east, a round trip of 0.080 s from the gateway\n"+
 		"    - the slowest stage was fake/r0/s2: a step took 1.000 s there, and at most 0.005 s elsewhere\n") {
 		t.Errorf("the text is\n%s", text)
 	}

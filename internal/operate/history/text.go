@@ -131,6 +131,11 @@ func writeWait(b *strings.Builder, name string, wait baton.Wait) {
 	for _, cause := range wait.Causes {
 		fmt.Fprintf(b, "    - %s\n", cause)
 	}
+	if network := wait.Network; network.Farthest != "" {
+		place := strings.TrimSuffix(fmt.Sprintf("on %s in zone %s", network.Host, network.Zone), " in zone ")
+		fmt.Fprintf(b, "    - the network took at least %.3f s: the farthest stage was %s %s, a round trip of %.3f s from the gateway\n",
+			network.Least.Seconds(), network.Farthest, place, network.RoundTrip.Seconds())
+	}
 	if slowest := wait.Slowest; slowest.Name != "" {
 		fmt.Fprintf(b, "    - the slowest stage was %s: a step took %.3f s there, and at most %.3f s elsewhere\n",
 			slowest.Name, slowest.Step.Seconds(), slowest.Others.Seconds())

@@ -83,6 +83,9 @@ func explain(wait baton.Wait) (attributes []attribute.KeyValue) {
 	if wait.Slowest.Name != "" {
 		attributes = append(attributes, attribute.String("baton.slowest", wait.Slowest.Name))
 	}
+	if wait.Network.Farthest != "" {
+		attributes = append(attributes, attribute.String("baton.farthest", wait.Network.Farthest), attribute.Float64("baton.network_seconds", wait.Network.Least.Seconds()))
+	}
 	return attributes
 }
 

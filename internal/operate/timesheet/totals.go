@@ -31,6 +31,8 @@ type Totals struct {
 
 	// Threads is how many of a gateway's may run at once, and 0 for a stage.
 	Threads int
+	// Stalled is a gateway's [Stalls.Total]. A stage counts that as Starved.
+	Stalled time.Duration
 
 	// These are a stage's. Busy is the time in the engine's calls, and Gaps has the times between them.
 	Busy      time.Duration
@@ -91,8 +93,8 @@ func (t *Totals) gatewaysTime(old *Totals) Spent {
 	b, threads := budget{left: t.At - old.At}, time.Duration(t.Threads)
 	ran := (t.Ran - old.Ran) / threads
 	b.spend(Baton, ran)
-	// Its timer is late behind its own work too, which is no wait for a core.
-	b.spend(Core, max((t.Starved-old.Starved)/threads, t.Traffic.Late-old.Traffic.Late-ran))
+	// A probe is late behind its own work too, which is no wait for a core.
+	b.spend(Core, max((t.Starved-old.Starved)/threads, t.Stalled-old.Stalled-ran))
 	return b.restIsIdle()
 }
 

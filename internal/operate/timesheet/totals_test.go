@@ -33,9 +33,9 @@ func TestTimeGoesToItsUses(t *testing.T) {
 		"a slow disk":             {Totals{Busy: 20 * ms, Reading: 100 * ms}, "20 0 0 0 80 0"},
 		"a far source":            {far, "20 0 0 20 0 60"},
 		"estimates that overlap":  {Totals{Busy: 90 * ms, Ran: 30 * ms, Starved: 30 * ms, SampleTook: ms}, "90 10 0 0 0 0"},
-		"a busy gateway":          {Totals{Threads: 4, Ran: 320 * ms, Traffic: node.Traffic{Late: 60 * ms}}, "0 80 0 0 0 20"},
+		"a busy gateway":          {Totals{Threads: 4, Ran: 320 * ms, Stalled: 60 * ms}, "0 80 0 0 0 20"},
 		"a gateway beside hogs":   {Totals{Threads: 2, Ran: 20 * ms, Starved: 100 * ms}, "0 10 50 0 0 40"},
-		"a gateway under a quota": {Totals{Threads: 2, Ran: 20 * ms, Traffic: node.Traffic{Late: 70 * ms}}, "0 10 60 0 0 30"},
+		"a gateway under a quota": {Totals{Threads: 2, Ran: 20 * ms, Stalled: 70 * ms}, "0 10 60 0 0 30"},
 	} {
 		test.totals.At, test.totals.IsSource = 100*ms, anyone
 		var percents []int64

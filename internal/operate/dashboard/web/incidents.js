@@ -1,7 +1,7 @@
 // The list of incidents, each with its cost.
 /** @import { Incident, State } from "./types.js" */
 
-import { counted, duration, element, fill, find, folded } from "./dom.js";
+import { bar, counted, duration, element, fill, find, folded } from "./dom.js";
 
 /** The kinds that last, as opposed to those that happen at one moment. */
 const lasting = ["no-lease", "outage", "overload", "unexplained", "rebalancing", "member-down", "no-directory"];
@@ -40,6 +40,32 @@ function namesOf({ kind, began, title, names }) {
   return names.every((name) => title.includes(name)) || kind === "rebalancing" ? "" : folded(`${kind} ${began}`, "which", names.join(", "));
 }
 
+/**
+ * The times count from when the lost process was last heard, or from the first move if it had not gone silent.
+ * @param {Incident} incident
+ */
+function timelineOf({ kind, planned, timeline }) {
+  if (!timeline) return "";
+  const { noticed, fenced, takenOver, streams, half, most, all, waiting } = timeline;
+  const after = (/** @type {number} */ milliseconds) => duration(milliseconds / 1000);
+  const resumed = kind === "gateway-lost";
+  const steps = [
+    !planned && (noticed ? `noticed after ${after(noticed)}` : "noticed at once"),
+    fenced > 0 && `fenced after ${after(fenced)}`,
+    `${resumed ? "all resumed" : "taken over"} after ${after(takenOver)}`,
+  ].filter(Boolean);
+  const tokens = `of ${counted(streams, "stream")}, half had a token after ${after(half)}, 90% after ${after(most)} and ${waiting ? "some still wait" : `all after ${after(all)}`}`;
+  /** @type {[string, string, number][]} */
+  const ends = [["gone", "until it was noticed", noticed], ["doubted", "until it was fenced", fenced], ["draining", "until all was taken over", takenOver], ["load", "until 90% had a token", most], ["first", "until all had", all]];
+  let reached = 0;
+  const parts = ends.map(([tone, title, end]) => {
+    const share = Math.max(end - reached, 0) / Math.max(all, takenOver, 1);
+    reached = Math.max(reached, end);
+    return { kind: tone, share, title };
+  });
+  return element("div", "timeline quiet", bar(parts), [steps.join(", "), ...(streams ? [tokens] : [])].join("; "));
+}
+
 /** @param {State} state */
 export function showIncidents({ incidents, now }) {
   const rows = incidents.map((incident) =>
@@ -49,6 +75,7 @@ export function showIncidents({ incidents, now }) {
       element("time", "quiet", timeOf(incident, now)),
       element("div", "", element("b", "", incident.title), incident.why && `: ${incident.why}`, namesOf(incident)),
       element("span", "quiet", costOf(incident)),
+      timelineOf(incident),
     ),
   );
   const end = rows.length ? "That is all. Incidents are kept for a week, up to 200 failures." : "Nothing has happened yet.";

@@ -35,6 +35,18 @@ export interface Incident {
   names: string[];
   why: string;
   cost: { moves?: number; cut?: number; held?: number; longestWait?: number; failed?: number; refused?: number };
+  timeline?: Timeline;
+}
+
+export interface Timeline {
+  noticed: number;
+  fenced: number;
+  takenOver: number;
+  streams: number;
+  half: number;
+  most: number;
+  all: number;
+  waiting: boolean;
 }
 
 export interface Verdict {
