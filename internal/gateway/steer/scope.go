@@ -8,8 +8,6 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/health"
-	"fernhollow.example/baton/internal/gateway/owner"
-	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -18,7 +16,7 @@ import (
 //   - those of its own cell, and of the cells before it that have no gateway left;
 //   - those of the next cells, at a stage that has too few healthy holders, machines or zones.
 //
-// Any other is foreign. That gets no new work, and is listed only for a generation whose state it may have.
+// Any other is foreign. That gets no new work, and is listed only for a generation whose state it may have: see visits.go.
 
 const (
 	// leastHealthy holders of a stage leave each of them a peer.
@@ -202,6 +200,11 @@ func (s *Gateway) updateCells(now clock.Time) bool {
 	for back := range serves {
 		c.served[c.behind(back)] = true
 	}
+	for _, l := range s.view.listed {
+		if c.Forming(now) && l.HeardAt == 0 && l.peer.Session() == nil { // it came before the gateway could tell
+			s.release(l)
+		}
+	}
 	s.contacts = s.findContacts()
 	return true
 }
@@ -210,7 +213,9 @@ func (s *Gateway) updateCells(now clock.Time) bool {
 func (s *Gateway) tendScope(now clock.Time) {
 	c := &s.scope
 	changed := s.updateCells(now)
-	if !changed && c.Count() == 1 {
+	if changed { // before it looks at what it lacks
+		s.listWanted(now)
+	} else if c.Count() == 1 {
 		return
 	}
 	if c.self != nil && !c.awaitsDeal { // with no cell, it lacks nothing yet
@@ -234,11 +239,15 @@ func (s *Gateway) tendScope(now clock.Time) {
 	}
 }
 
-func (s *Gateway) markForeign() {
+func (s *Gateway) markForeign(now clock.Time) {
 	c, onHost := &s.scope, map[string]int{}
 	for _, l := range s.view.listed {
 		onHost[l.Host] += len(l.names)
-		l.Foreign = !c.uses(l.process)
+		if l.Foreign = !c.uses(l.process); !l.Foreign {
+			l.usedUntil = clock.Never
+		} else {
+			l.usedUntil = min(l.usedUntil, now)
+		}
 	}
 	for _, l := range s.view.listed {
 		l.Unlisted = c.StagesOn(l.Host) - onHost[l.Host]
@@ -265,67 +274,12 @@ func (s *Gateway) listWanted(now clock.Time) {
 			}
 		}
 	}
+	s.listAll(unlisted, now)
+}
+
+func (s *Gateway) listAll(unlisted []*cells.Process, now clock.Time) {
 	slices.SortFunc(unlisted, func(a, b *cells.Process) int { return cmp.Compare(a.Record.Name, b.Record.Name) })
-	for _, p := range unlisted {
+	for _, p := range slices.Compact(unlisted) {
 		s.listIfAlike(p.Record, p.Info, now)
-	}
-}
-
-// visit lists all holders that may have a resume's state. That is where its cursor says, or else its last owner
-// has moved it since, to a holder of that owner's cell.
-func (s *Gateway) visit(where owner.Whereabouts, now clock.Time) {
-	c := &s.scope
-	if where.Generation == 0 || c.Count() == 1 || (cell{s}).CutOff(now) {
-		return
-	}
-	var sought []int
-	add := func(role roster.Role, bits uint32) {
-		if p := c.Marked(role, bits); p != nil {
-			sought = append(sought, p.Cell())
-		}
-	}
-	add(roster.Gateway, where.Series())
-	for _, bits := range where.Holders {
-		add(roster.Stage, bits)
-	}
-	s.visitCells(sought, now)
-}
-
-// widenVisit is for a resume whose state has moved. If its last owner had other cells, the state may be anywhere.
-// Any client can make up an owner that nobody knows, so that counts only in a signed cursor.
-func (s *Gateway) widenVisit(g *owner.Generation, now clock.Time) {
-	c := &s.scope
-	differs := g.Resumed()
-	if last := c.Marked(roster.Gateway, g.Earlier().Series()); last != nil {
-		differs = last != c.self && last.Info.Deal != c.Deal()
-	}
-	var sought []int
-	for cell := 0; cell < c.Count() && differs; cell++ {
-		sought = append(sought, cell)
-	}
-	s.visitCells(sought, now)
-}
-
-func (s cell) VisitOrphans(now clock.Time) {
-	var sought []int
-	for cell := range s.scope.Count() {
-		if s.serverOf(cell) != cell {
-			sought = append(sought, cell)
-		}
-	}
-	s.visitCells(sought, now)
-}
-
-func (s *Gateway) visitCells(sought []int, now clock.Time) {
-	c := &s.scope
-	before := len(c.visited)
-	for _, cell := range sought {
-		if !c.served[cell] {
-			c.visited[cell] = now
-		}
-	}
-	if len(c.visited) > before {
-		s.listWanted(now)
-		s.settleView(now)
 	}
 }

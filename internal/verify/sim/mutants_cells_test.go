@@ -22,6 +22,27 @@ var cellsMutants = []policyMutant{
 	{"empty cells lend nothing", "TestStagesThatAllComeBackAtOnceAreNotListedByEveryGateway", []patch{
 		{"gateway/steer/scope.go", "% c.Count(); c.Has(cell, stage) {", "% c.Count(); true {"},
 	}},
+	{"a fleet forms first", "TestGatewaysThatComeBeforeTheirStagesDialLittleMoreThanACell", []patch{
+		{"gateway/cells/dealing.go", "return mayDivide &&", "return false && mayDivide &&"},
+	}},
+	{"a trickle is no growth", "TestStagesThatTrickleInAreUsedAtOnce", []patch{
+		{"gateway/cells/dealing.go", "maxUnsettled/2/time.Duration(l.size.Stages)", "maxUnsettled"},
+	}},
+	{"few cells are visited", "TestTheFirstGatewayToReturnDoesNotDialEveryResumesCell", []patch{
+		{"gateway/steer/visits.go", "maxVisited = 2", "maxVisited = 8"},
+	}},
+	{"the previous deal is kept", "TestResumesDialNoOtherCellAfterANewDealThatMovesNoStage", []patch{
+		{"gateway/steer/visits.go", "cell < c.Count() && !known", "cell < c.Count() && (!known || len(former) > 0)"},
+	}},
+	{"visitors' holders are not asked", "TestAResumeFromHomeAsksNoHolderThatIsListedForAnother", []patch{
+		{"gateway/steer/questions.go", "return q.ground.has(l)", "return true"},
+	}},
+	{"a deal's strays are listed alone", "TestResumesAfterANewDealListOnlyTheHoldersThatTheyName", []patch{
+		{"gateway/steer/visits.go", "case last != nil &&", "case false &&"},
+	}},
+	{"a forming fleet takes no request", "TestWaitingLoadDoesNotLandOnAFleetsFirstStages", []patch{
+		{"gateway/steer/admission.go", "a.accepted == 0 && s.AwaitsDeal()", "false"},
+	}},
 	{"a lost deal is put back", "TestTheDealOutlastsTheDirectory", []patch{
 		{"gateway/steer/deal.go", "stored.Serial < own.Serial", "false"},
 	}},
