@@ -20,15 +20,14 @@ type Recovery struct {
 type Resumption struct {
 	// From is a number that is the same for all streams of one gateway's process.
 	From uint32
-	// Issued is when its cursor was, by that gateway's clock. It Arrived here, and had its token At.
-	Issued, Arrived, At time.Time
+	// It Arrived here, and had its token At.
+	Arrived, At time.Time
 }
 
 // noteResumption takes a generation's first token.
 func (k *sink) noteResumption() {
 	if hook := k.gateway.config.OnResumption; hook != nil && k.seen > 0 && k.tier > Batch {
-		resumption := k.story.resumption
-		resumption.Arrived, resumption.At = k.story.began, time.Now()
+		resumption := Resumption{From: k.story.resumedFrom, Arrived: k.story.began, At: time.Now()}
 		k.gateway.hooks.add(func() { hook(resumption) })
 	}
 }

@@ -77,7 +77,7 @@ func newStream(g *Gateway, request *Request, place cursor.Place, brought cursor.
 		story: story{
 			id: place.ID, requestID: request.RequestID, clientName: request.ClientName, caller: request.Caller,
 			promptTokens: len(request.Prompt), seenTokens: len(request.Seen),
-			resumption: Resumption{From: brought.Where.Series(), Issued: brought.Issued},
+			resumedFrom: brought.Where.Series(),
 		},
 	}
 }

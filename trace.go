@@ -113,7 +113,7 @@ type story struct {
 	moves                    []Move
 	gaps                     []span
 	caller                   TraceContext
-	resumption               Resumption // with what its cursor says
+	resumedFrom              uint32 // see Resumption
 	preemptions              []Preemption
 	firstCourse, gapCourse   course // at the ends of those waits
 }

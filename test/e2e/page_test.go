@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
@@ -28,6 +27,7 @@ import (
 	"fernhollow.example/baton/internal/operate/operator"
 	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/transport/tcp"
 )
 
 // tab is a page in a real browser.
@@ -176,7 +176,7 @@ func servePage(t *testing.T, source status.Source) string {
 func serveDashboard(t *testing.T, source status.Source) (link string, board *dashboard.Dashboard) {
 	t.Helper()
 	dir := t.TempDir()
-	node := baton.Node{Directory: memory.New(time.Minute), Logger: slog.New(slog.DiscardHandler)}
+	node := baton.Node{Directory: memory.New(time.Minute), Transport: tcp.New(tcp.Config{}), Logger: slog.New(slog.DiscardHandler)}
 	gateway, err := baton.StartGateway(t.Context(), baton.GatewayConfig{Node: node, Model: fakeModel})
 	must(t, err)
 	t.Cleanup(gateway.Close)
@@ -221,16 +221,15 @@ func TestAnotherWebPageCannotUseTheLivePage(t *testing.T) {
 }
 
 func TestCordonsHideNoFaultFromALargeFleetsList(t *testing.T) {
-	page := newTab(t)
-	page.MustNavigate(servePage(t, cordonedFleet{largeFleet{[]roster.Opinion{{Replica: 249, Stage: 3, State: "unreachable"}}}}))
+	page, store := newTab(t), memory.New(time.Hour)
+	_, err := control.Update(t.Context(), store, control.Controls{}, func(controls *control.Controls) error {
+		controls.Cordons = []control.Place{{Host: "<b>host</b>"}}
+		return nil
+	})
+	must(t, err)
+	page.MustNavigate(servePage(t, struct {
+		largeFleet
+		directory.ControlStore
+	}{largeFleet{[]roster.Opinion{{Replica: 249, Stage: 3, State: "unreachable"}}}, store}))
 	page.await(`$$(".cell.cordoned").length > 900 && $("#exceptions li").innerText.startsWith("fake/r249/s3 unreachable")`)
 }
-
-// cordonedFleet has its one host cordoned.
-type cordonedFleet struct{ largeFleet }
-
-func (cordonedFleet) Controls(context.Context) ([]byte, error) {
-	return json.Marshal(control.Controls{Cordons: []control.Place{{Host: "<b>host</b>"}}})
-}
-
-func (cordonedFleet) SwapControls(context.Context, []byte, []byte) (bool, error) { return false, nil }

@@ -19,34 +19,39 @@ type Room struct {
 	Exposed bool `json:"exposed"`
 }
 
-func roomOf(report status.Report, model string) (room Room) {
+// roomOf takes the share of their time for which the gateways work.
+func roomOf(report status.Report, model string, gatewaysBusy float64) (room Room) {
 	if report.NoDirectory != nil { // which is where the needs are
 		return room
 	}
 	isOut := func(p status.Process) bool { return p.ModelName != model || p.State != status.Serving }
 	report.Gateways, report.Endpoints = slices.DeleteFunc(slices.Clone(report.Gateways), isOut), slices.DeleteFunc(slices.Clone(report.Endpoints), isOut)
 	report.Needs = slices.DeleteFunc(slices.Clone(report.Needs), func(n status.Need) bool { return n.ModelName != model })
-	room.Load, room.Short = moreLoad(report)
+	room.Load, room.Short = moreLoad(report, gatewaysBusy)
 	room.Loss, room.Exposed = worstLoss(report)
 	return room
 }
 
-// moreLoad says "at least", since a need has a floor and a reserve that do not grow with the load.
-func moreLoad(report status.Report) (sentence string, short bool) {
-	least := math.Inf(1)
+// moreLoad says "at least", since neither a need nor a gateway's work grows as fast as the load.
+func moreLoad(report status.Report, gatewaysBusy float64) (sentence string, short bool) {
+	if len(report.Needs) == 0 {
+		return "", false
+	}
+	least, lacking, why := full/gatewaysBusy, "gateways", fmt.Sprintf("the gateways are busy %s of the time", percent(gatewaysBusy))
 	for _, need := range report.Needs {
 		serving := report.Serving(need)
 		if fits := float64(serving) / need.Needed; fits < least {
-			least, sentence = fits, fmt.Sprintf("stage %d has %d, and needs %.1f with the room for bursts and a loss", need.Stage, serving, need.Needed)
+			least, lacking = fits, "processes"
+			why = fmt.Sprintf("stage %d has %d, and needs %.1f with the room for bursts and a loss", need.Stage, serving, need.Needed)
 		}
 	}
 	switch {
-	case sentence == "":
-		return "", false
 	case least < 1:
-		return "Add processes before more load: " + sentence, true
+		return fmt.Sprintf("Add %s before more load: %s", lacking, why), true
+	case least >= 2:
+		return fmt.Sprintf("At least %.0f times this load fits: %s", math.Floor(least), why), false
 	}
-	return fmt.Sprintf("At least %s more load fits: %s", percent(least-1), sentence), false
+	return fmt.Sprintf("At least %s more load fits: %s", percent(least-1), why), false
 }
 
 // worstLoss tries the loss of each zone or, with only one, of each machine.

@@ -22,6 +22,10 @@ func TestTheRoomIsThatOfTheShortestStageAndTheWorstLoss(t *testing.T) {
 			Load: "Add processes before more load: stage 2 has 6, and needs 10.5" + reserve, Short: true,
 			Loss: "A zone cannot be lost at this load: without z0, stage 2 would be 125% full", Exposed: true,
 		}: func(r *status.Report) { need(r, 5, 10.5) },
+		{
+			Load: "At least 7 times this load fits: the gateways are busy 10% of the time",
+			Loss: "Any one zone can be lost: without z0, stage 0 would be 5% full",
+		}: func(r *status.Report) { r.Needs = []status.Need{{ModelName: "m", Load: 0.2, Needed: 0.5}} },
 		{Loss: "The loss of zone z0 would leave no gateway", Exposed: true}: func(r *status.Report) { r.Gateways = r.Gateways[:1] },
 		{Loss: "The loss of zone z1 would leave no process for stage 3", Exposed: true}: func(r *status.Report) {
 			r.Endpoints = slices.DeleteFunc(r.Endpoints, func(p status.Process) bool { return p.Stage == 3 && p.Zone != "z1" })
@@ -36,8 +40,8 @@ func TestTheRoomIsThatOfTheShortestStageAndTheWorstLoss(t *testing.T) {
 		{}: func(r *status.Report) { r.NoDirectory = &status.NoDirectory{} },
 	} {
 		report := madeUp(6)
-		if change(&report); roomOf(report, "m") != want {
-			t.Errorf("got %+v, want %+v", roomOf(report, "m"), want)
+		if change(&report); roomOf(report, "m", 0.1) != want {
+			t.Errorf("got %+v, want %+v", roomOf(report, "m", 0.1), want)
 		}
 	}
 }

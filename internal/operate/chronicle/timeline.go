@@ -22,7 +22,7 @@ const (
 )
 
 // Course is how an event went at one gateway. Its times are milliseconds since the lost process was last heard, or
-// since the first move if it had not gone silent.
+// since the first move if it had not gone silent. Those of a gateway's loss count from the first resume.
 type Course struct {
 	Noticed   int64 `json:"noticed,omitempty"`
 	Fenced    int64 `json:"fenced,omitempty"`
@@ -76,8 +76,7 @@ func (w *stopwatch) course(waiting bool) Course {
 	if w.takenOver == 0 {
 		return Course{}
 	}
-	start := earliest(w.start, w.noticed)
-	since := func(at int64) int64 { return max(at-start, 0) }
+	since := func(at int64) int64 { return max(at-w.start, 0) }
 	c := Course{Noticed: since(w.noticed), Fenced: since(w.fenced), TakenOver: since(w.takenOver), Streams: len(w.tokens), Tokens: []int64{}, Waiting: waiting}
 	slices.Sort(w.tokens)
 	for part := 1; part <= courseParts && c.Streams > 0; part++ {
@@ -135,11 +134,7 @@ func (r *Recorder) Resumption(resumption baton.Resumption) {
 	if from.event == nil && arrived-from.takenOver > eventGap.Milliseconds() { // those before were of clients that came and went
 		from.stopwatch = stopwatch{}
 	}
-	// The newest cursor says when its gateway was last heard. That is by another clock, so it must be believable.
-	if resumption.Arrived.Sub(resumption.Issued) < leaseLag {
-		from.start = max(from.start, resumption.Issued.UnixMilli())
-	}
-	from.noticed, from.takenOver = earliest(from.noticed, arrived), max(from.takenOver, arrived)
+	from.start, from.takenOver = earliest(from.start, arrived), max(from.takenOver, arrived)
 	from.token(resumption.At)
 	if from.event != nil {
 		from.tell(resumption.At)
@@ -149,7 +144,7 @@ func (r *Recorder) Resumption(resumption baton.Resumption) {
 // tell gives the event the resumes of all the gateways that it is about.
 func (from *resumes) tell(now time.Time) {
 	w := &from.event.stopwatch
-	w.start, w.noticed, w.takenOver = max(w.start, from.start), earliest(w.noticed, from.noticed), max(w.takenOver, from.takenOver)
+	w.start, w.takenOver = earliest(w.start, from.start), max(w.takenOver, from.takenOver)
 	w.tokens, from.tokens = append(w.tokens, from.tokens[:min(len(from.tokens), maxTimedStreams-len(w.tokens))]...), nil
 	from.event.changed, from.event.heardAt = true, now
 }

@@ -59,18 +59,18 @@ func TestAGatewaysLossIsTimedByItsStreamsResumes(t *testing.T) {
 	g, lost := newGateway(0), claim("gateway/1", 4, false)
 	lost.Meta = roster.Info{Role: roster.Gateway, Host: "rack-1", Series: 77}.Encode()
 	g.sees(0, lost)
-	resume := func(from uint32, issued, arrived, token int) {
-		g.Resumption(baton.Resumption{From: from, Issued: after(origin, issued), Arrived: after(origin, arrived), At: after(origin, token)})
+	resume := func(from uint32, arrived, token int) {
+		g.Resumption(baton.Resumption{From: from, Arrived: after(origin, arrived), At: after(origin, token)})
 	}
-	resume(77, 500, 1000, 1100) // a phone that had been away
-	resume(77, 9950, 10_300, 10_400)
-	resume(77, 10_000, 10_310, 10_450)
-	resume(78, 10_000, 10_100, 11_000)
+	resume(77, 1000, 1100) // a phone that had been away
+	resume(77, 10_300, 10_400)
+	resume(77, 10_310, 10_450)
+	resume(78, 10_100, 11_000)
 	g.sees(12, gone("gateway/1"))
 	g.second(13, 0, 0)
-	resume(77, 9990, 14_000, 14_200)
+	resume(77, 14_000, 14_200)
 	g.second(15, 0, 0)
-	g.expectTimeline(t, Timeline{Noticed: 300, TakenOver: 4000, Streams: 3, Half: 450, Most: 4200, All: 4200})
+	g.expectTimeline(t, Timeline{TakenOver: 3700, Streams: 3, Half: 150, Most: 3900, All: 3900})
 }
 
 func TestAnIncidentThatAnEarlierReleaseSavedOpensWithNoTimeline(t *testing.T) {

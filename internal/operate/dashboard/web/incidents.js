@@ -50,9 +50,9 @@ function timelineOf({ kind, planned, timeline }) {
   const after = (/** @type {number} */ milliseconds) => duration(milliseconds / 1000);
   const resumed = kind === "gateway-lost";
   const steps = [
-    !planned && (noticed ? `noticed after ${after(noticed)}` : "noticed at once"),
+    !planned && !resumed && (noticed ? `noticed after ${after(noticed)}` : "noticed at once"),
     fenced > 0 && `fenced after ${after(fenced)}`,
-    `${resumed ? "all resumed" : "taken over"} after ${after(takenOver)}`,
+    resumed ? `counting from the first resume, the last came after ${after(takenOver)}` : `taken over after ${after(takenOver)}`,
   ].filter(Boolean);
   const tokens = `of ${counted(streams, "stream")}, half had a token after ${after(half)}, 90% after ${after(most)} and ${waiting ? "some still wait" : `all after ${after(all)}`}`;
   /** @type {[string, string, number][]} */
