@@ -21,11 +21,13 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/memory"
+	"fernhollow.example/baton/internal/operate/control"
 	"fernhollow.example/baton/internal/operate/dashboard"
 	"fernhollow.example/baton/internal/operate/metrics"
 	"fernhollow.example/baton/internal/operate/operator"
 	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/transport/tcp"
 )
 
 // tab is a page in a real browser.
@@ -174,7 +176,7 @@ func servePage(t *testing.T, source status.Source) string {
 func serveDashboard(t *testing.T, source status.Source) (link string, board *dashboard.Dashboard) {
 	t.Helper()
 	dir := t.TempDir()
-	node := baton.Node{Directory: memory.New(time.Minute), Logger: slog.New(slog.DiscardHandler)}
+	node := baton.Node{Directory: memory.New(time.Minute), Transport: tcp.New(tcp.Config{}), Logger: slog.New(slog.DiscardHandler)}
 	gateway, err := baton.StartGateway(t.Context(), baton.GatewayConfig{Node: node, Model: fakeModel})
 	must(t, err)
 	t.Cleanup(gateway.Close)
@@ -216,4 +218,18 @@ func TestAnotherWebPageCannotUseTheLivePage(t *testing.T) {
 	if framed := page.MustElement("iframe").MustFrame().MustEval(`() => document.title`).Str(); strings.HasPrefix(framed, "baton") {
 		t.Errorf("another page has framed %q", framed)
 	}
+}
+
+func TestCordonsHideNoFaultFromALargeFleetsList(t *testing.T) {
+	page, store := newTab(t), memory.New(time.Hour)
+	_, err := control.Update(t.Context(), store, control.Controls{}, func(controls *control.Controls) error {
+		controls.Cordons = []control.Place{{Host: "<b>host</b>"}}
+		return nil
+	})
+	must(t, err)
+	page.MustNavigate(servePage(t, struct {
+		largeFleet
+		directory.ControlStore
+	}{largeFleet{[]roster.Opinion{{Replica: 249, Stage: 3, State: "unreachable"}}}, store}))
+	page.await(`$$(".cell.cordoned").length > 900 && $("#exceptions li").innerText.startsWith("fake/r249/s3 unreachable")`)
 }
