@@ -13,6 +13,7 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/internal/operate/control"
+	"fernhollow.example/baton/internal/pool"
 	"fernhollow.example/baton/internal/process"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/stage/holder"
@@ -33,17 +34,24 @@ import (
 // divided by the model's number of stages.
 const DefaultMemory = 0
 
+// MostNeeded as StageConfig.Stage takes a stage that nobody runs, or else one that lacks a peer, or else the one that limits
+// the pipeline. So one pool of identical processes serves any model. It needs the directory, and AnyFree as the replica.
+const MostNeeded = math.MinInt32
+
 // DefaultKeepTurns is the default of StageConfig.KeepTurns.
 const DefaultKeepTurns = 5 * time.Minute
 
 // lastCallTimeout is how long a stage that has stopped in good order waits for its model to return.
 const lastCallTimeout = 30 * time.Second
 
+// typicalCall is the positions of the call by which stages' costs are compared.
+const typicalCall = 32
+
 // StageConfig sets a stage up.
 type StageConfig struct {
 	Node
 	Model Model
-	// Stage is the place in the pipeline, from 0.
+	// Stage is the place in the pipeline, from 0, or MostNeeded.
 	Stage int
 	// Replica is the replica's number, or AnyFree.
 	Replica int
@@ -80,6 +88,7 @@ type StageStats struct {
 // Stage is a running stage. It is safe for concurrent use.
 type Stage struct {
 	process   process.Process
+	index     int
 	holder    *worker.Worker
 	store     *scratch.File // may be nil
 	readiness readiness.Probe
@@ -117,6 +126,16 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	if err != nil {
 		return nil, err
 	}
+	if config.Stage == MostNeeded && config.Replica == AnyFree && !config.Replace {
+		ticket, err := pool.Take(ctx, p.Config.Directory, p.Info, p.Config.Logger)
+		if err != nil {
+			p.Finish()
+			return nil, err
+		}
+		defer func() { go ticket.Linger(p.Done()) }()
+		config.Stage, p.Info.Stage, p.Info.Ticket = ticket.Stage, ticket.Stage, ticket.ID
+	}
+	s.index = config.Stage
 	prepared, err := s.load(ctx, config, spec)
 	if err != nil {
 		p.Finish()
@@ -210,7 +229,7 @@ func (s *Stage) load(ctx context.Context, config StageConfig, spec model.Spec) (
 	if err != nil {
 		return worker.Prepared{}, err
 	}
-	p.Info.Sample = prepared.Sample.String()
+	p.Info.Sample, p.Info.Cost = prepared.Sample.String(), prepared.Call+typicalCall*prepared.Pace
 	return prepared, p.GuardWeights(ctx, spec)
 }
 
@@ -282,6 +301,8 @@ func (c StageConfig) withDefaults(spec model.Spec) StageConfig {
 
 func (c StageConfig) validate(spec model.Spec) error {
 	switch {
+	case c.Stage == MostNeeded:
+		return errors.New("a process that takes the stage that is most needed can name no replica, and replace none")
 	case c.Stage < 0 || c.Stage >= spec.Stages:
 		return fmt.Errorf("stage is %d, but the model has stages 0 to %d", c.Stage, spec.Stages-1)
 	case c.Replica < AnyFree:
@@ -296,6 +317,9 @@ func (c StageConfig) validate(spec model.Spec) error {
 
 // Name returns the stage's endpoint name, such as fake/r0/s2.
 func (s *Stage) Name() string { return s.process.Node.Name() }
+
+// Index returns the stage's place in the pipeline, from 0.
+func (s *Stage) Index() int { return s.index }
 
 // Drain starts handing the stage's generations to its peers, or finishing them if it has none.
 // The stage then stops.

@@ -31,6 +31,7 @@ type commands struct {
 
 	Status    statusCommand    `cmd:"" group:"any" help:"Show the cluster as it is now."`
 	Drain     drainCommand     `cmd:"" group:"any" help:"End a process, or those of a host or a zone, once their generations have moved or finished."`
+	Spare     spareCommand     `cmd:"" group:"any" help:"Name the stage's process that is cheapest to remove."`
 	Cordon    cordonCommand    `cmd:"" group:"any" help:"Move all work off a host or a zone, and send it no more."`
 	Uncordon  uncordonCommand  `cmd:"" group:"any" help:"Let a cordoned host or zone have work again."`
 	FreeNames freeNamesCommand `cmd:"" group:"any" help:"List or free the names that are kept for processes which may only be cut off."`

@@ -153,7 +153,6 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"up --key missing", exitFailure, "keygen"},
 		{"up --api-keys file", exitFailure, "line 1"},
 		{"up --port 0 --dir file", exitFailure, "not a directory"},
-		{"stage" + directory, exitUsage, "--stage, --name and --replace"},
 		{"stage --stage 1", exitUsage, "--directory"},
 		{"stage --stage 4" + directory, exitUsage, "no stage 4"},
 		{"stage --stage 1 --name fake/r0/s1" + directory, exitUsage, "together"},

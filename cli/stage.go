@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -27,7 +26,7 @@ type stageFlags struct {
 func (f *stageFlags) check() error { return within("keep-turns", f.KeepTurns, 0, 365*24*time.Hour) }
 
 type stageCommand struct {
-	Stage   *int   `xor:"name" placeholder:"N" help:"Run this stage, from 0, in the lowest replica that lacks it. An autoscaler can start identical processes this way."`
+	Stage   *int   `xor:"name" placeholder:"N" help:"Run this stage, from 0, in the lowest replica that lacks it. With none of --stage, --name and --replace, the process takes the stage that is needed most."`
 	Name    string `xor:"name" placeholder:"NAME" help:"Take this name, such as fake/r0/s2, and wait for it if it is held."`
 	Replace string `xor:"name" placeholder:"NAME" help:"Move this name and its generations here. Its present holder exits."`
 	Metrics string `placeholder:"HOST:PORT" help:"Serve Prometheus metrics, profiles, /livez and /readyz here, at the cost of a port and a little memory. Profiles need the operator's token, and beyond loopback so do metrics."`
@@ -62,7 +61,7 @@ func (c *stageCommand) place() (replica, stage int, err error) {
 	case c.Stage != nil:
 		replica, stage = baton.AnyFree, *c.Stage
 	case name == "":
-		return 0, 0, errors.New("give one of --stage, --name and --replace")
+		return baton.AnyFree, baton.MostNeeded, nil
 	default:
 		var model string
 		if model, replica, stage, err = roster.ParseStageName(name); err != nil {
@@ -107,6 +106,7 @@ func (c *stageCommand) Run(ctx context.Context) error {
 		return unlessStopped(claiming, err)
 	}
 	defer stage.Close()
+	config.Stage = stage.Index()
 	tuning.LimitMemory(stage.Memory())
 	go followMemoryShare(stage)
 	c.port.show(metrics.Stage(stage, config, release.Version()), operator.Probes{Live: stage.Alive, Ready: stage.Ready})

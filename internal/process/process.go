@@ -198,3 +198,6 @@ func (p *Process) Failure() error {
 	}
 	return err
 }
+
+// Done is closed once the process has finished.
+func (p *Process) Done() <-chan struct{} { return p.done }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/jury"
@@ -38,6 +39,10 @@ type Info struct {
 	Program string `json:"program,omitempty"`
 	// Sample is a digest of what the stage's engine computes from a fixed input. See [Info.FirstAnswer].
 	Sample string `json:"sample,omitempty"`
+	// Cost is what a typical call took in the engine's warm-up, or 0 if it had none.
+	Cost time.Duration `json:"cost,omitempty"`
+	// Ticket is the one under which a process of a pool chose its stage. See package pool.
+	Ticket uint64 `json:"ticket,omitempty"`
 	// Release is baton's version.
 	Release string `json:"release,omitempty"`
 	// Protocol is the version of the wire protocol that the process speaks.

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+
+	"fernhollow.example/baton/internal/operate/status"
 )
 
 // burst sends requests all at once, as a client that never retries would, and expects every one to complete.
@@ -43,5 +46,38 @@ func TestABurstWaitsForRoomAndIsServed(t *testing.T) {
 	if !regexp.MustCompile(`(?m)^baton_gateway_queued_total [1-9]`).MatchString(metrics) ||
 		!strings.Contains(metrics, "\nbaton_gateway_refused_total{reason=\"overloaded\"} 0\n") {
 		t.Errorf("want some requests queued, and none refused:\n%s", metrics)
+	}
+}
+
+// The stages' costs are sleeps, so they are the same on any host.
+func TestAPoolSpreadsOutByCostAndEachStageHasItsOwnNeed(t *testing.T) {
+	begin(t)
+	f := newFleet(t)
+	uneven := []string{"--stages=4", "--work=1", "--call-cost=25ms", "--heavy-stage=2", "--heavy-factor=4", "--step-delay=0"}
+	_, gateway := f.node("gateway", slices.Concat(uneven, calm)...)
+	for i := range 14 {
+		background(t, slices.Concat([]string{"stage", "--zone", fmt.Sprint("zone-", i%2)}, f.flags, uneven)...)
+	}
+	perStage := func(processes int) []int {
+		counts := make([]int, 4)
+		for _, p := range f.await(fmt.Sprint(processes, " stages"), func(r status.Report) bool { return len(r.Endpoints) == processes }).Endpoints {
+			counts[p.Stage]++
+		}
+		return counts
+	}
+	if got := perStage(14); !slices.Equal(got, []int{2, 2, 8, 2}) {
+		t.Fatalf("the stages have %v processes, want 2, 2, 8 and 2", got)
+	}
+	f.node("stage", append(uneven, "--stage=1", "--zone=zone-0")...)
+	spare := strings.TrimSpace(succeeds(t, append([]string{"spare"}, f.flags...)...))
+	if p := f.awaitState(spare, status.Serving); p.Stage != 1 || p.Zone != "zone-0" {
+		t.Errorf("the spare is %s in %s, want one of the two that stage 1 has in zone-0", spare, p.Zone)
+	}
+
+	awaitReady(t, gateway.URL)
+	burst(t, gateway.URL, 4)
+	f.await("a need for each stage", func(r status.Report) bool { return len(r.Needs) == 4 })
+	if _, metrics := get(t, gateway.URL+"/metrics", ""); strings.Count(metrics, "\nbaton_gateway_holders_needed{stage=") != 4 {
+		t.Errorf("want a need for each stage:\n%s", metrics)
 	}
 }

@@ -35,7 +35,7 @@ func Run(engine model.Engine, spec model.Spec, stage int) (pace, call time.Durat
 			return err
 		}
 		call = slices.Min(r.took)
-		pace = (r.took[2] - call) / time.Duration(max(r.promptLength()-1, 1))
+		pace = (min(r.took[1], r.took[2]) - call) / time.Duration(max(r.promptLength()-1, 1))
 		pace = max(pace+call/time.Duration(min(r.limits.Positions, fullCall)), 1)
 		return nil
 	})
@@ -48,7 +48,7 @@ func (r *rehearsal) warmUp() error {
 		return err
 	}
 	length := r.promptLength()
-	if _, err := r.run(length, r.newGeneration(length, rand.Uint64())); err != nil { // it may compile, so the next is timed
+	if _, err := r.run(length, r.newGeneration(length, rand.Uint64())); err != nil { // it may compile, so there are two
 		return err
 	}
 	seed := rand.Uint64()
