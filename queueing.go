@@ -7,7 +7,6 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/cursor"
 	"fernhollow.example/baton/internal/gateway/owner"
-	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/gateway/queue"
 	"fernhollow.example/baton/internal/sys/clock"
 )
@@ -66,9 +65,6 @@ func (k *sink) admit(ctx context.Context, order *owner.Request, brought cursor.R
 func (k *sink) awaitRoom(ctx context.Context, order *owner.Request, brought cursor.Receipt, err error) error {
 	g, n, joinedAt := k.gateway, k.gateway.process.Node, clock.Now()
 	left := k.answerBy - lastTryTime - joinedAt
-	if refusal, ok := errors.AsType[*placement.OverloadedError](err); ok && refusal.RetryAfter > max(left, time.Second) { // a second means that nobody knows
-		return err
-	}
 	n.DoBatched(func(now clock.Time) { k.waiter = g.queue.Join(classOf(order), positionsOf(order), err, now) })
 	if k.waiter == nil {
 		return err

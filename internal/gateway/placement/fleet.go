@@ -114,6 +114,7 @@ type Fleet struct {
 	usualLoad    float64       // the mean over serving holders, for their speed
 	usualBacklog time.Duration // the median over replicas
 	unseenLoad   float64       // see unseenShare
+	distances
 }
 
 // NewFleet returns a fleet with no holders.
@@ -181,6 +182,7 @@ func (f *Fleet) apart(a, b int) float64 {
 func (f *Fleet) Survey(now clock.Time) {
 	maps.DeleteFunc(f.orphansUntil, func(_ *Holder, until clock.Time) bool { return until < now })
 	f.recount(time.Second, now)
+	f.measureDistances(now)
 	f.knowsLightest, f.knowsFloors = false, false
 	total, serving, measured, unseen := 0, 0.0, 0, 0
 	crowding, withCores := map[string]time.Duration{}, 0
@@ -264,7 +266,8 @@ func (f *Fleet) Lighter(to, from *Holder, now clock.Time) bool {
 func (f *Fleet) Relief(home *Replica, now clock.Time) *Replica {
 	// A smaller gap may be on purpose, for the sake of stored prefixes.
 	margin := fewGenerations + f.unseenLoad
-	crowded := f.homeLoad(home, now)
+	// Distance is no reason to leave a home, since the nearer ones may have been full.
+	crowded := f.homeLoad(home, now) - f.homeDistance(home)
 	if crowded <= f.usualLoad+margin/2 {
 		return nil
 	}

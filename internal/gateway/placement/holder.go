@@ -21,10 +21,10 @@ const warmUpTime = 15 * time.Second
 // Live is the number of generations that a holder runs, without batch work.
 func Live(h *Holder) int { return max(allLive(h)-h.Report.Batch.Live, 0) }
 
-// load is Live for its speed, plus the part of the usual load that a newcomer is not yet ready for.
+// load is Live for its speed, plus the part of the usual load that a newcomer is not yet ready for, plus its distance.
 func (f *Fleet) load(h *Holder, now clock.Time) float64 {
 	cold := 1 - min(float64(now-h.ServingSince)/float64(warmUpTime), 1)
-	return float64(Live(h))/speed(h) + cold*f.usualLoad
+	return float64(Live(h))/speed(h) + cold*f.usualLoad + f.distanceLoad(h)
 }
 
 // shareWarmUp spares a stage the warm-up if its replica has had it. The other stages already bound its share of

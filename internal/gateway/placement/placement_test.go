@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/wire"
@@ -20,13 +21,14 @@ const (
 	now = time.Hour
 )
 
-// bindings is a holder's link, of which placement asks only how much of the gateway's work it runs.
+// bindings is a holder's link, of which placement learns only how much of the gateway's work it runs.
 type bindings struct {
 	health.Link
 	running int
 }
 
-func (b *bindings) Running() int { return b.running }
+func (b *bindings) Running() int         { return b.running }
+func (*bindings) Session() *link.Session { return nil }
 
 func run(h *placement.Holder, more int) { h.Link = &bindings{running: h.Link.Running() + more} }
 
