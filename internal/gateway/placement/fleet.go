@@ -93,6 +93,7 @@ type Fleet struct {
 	columns  [][]*Holder     // by stage: those that take work
 	listed   [][]*Holder     // likewise, with the foreign ones
 	staying  []int           // by stage: the holders that are not leaving
+	breadth  []float64       // by stage; see breadthOf
 	bulk     []time.Duration // by stage; see ShareCost
 	machines bool
 	zones    bool // the holders are in several
@@ -164,11 +165,12 @@ func (f *Fleet) Set(holders []*Holder, machines bool, rank, gateways int) {
 			f.staying[h.Stage]++
 		}
 	}
+	f.breadth = breadthOf(f.staying)
 	slices.SortFunc(f.ring, func(a, b *Replica) int { return cmp.Compare(a.Number, b.Number) })
 	for i, r := range f.ring {
 		r.place, r.partners = i, nil
 		r.distance = f.apart(i, rank*len(f.ring)/gateways) * max(float64(gateways)/nearGateways, 1)
-		r.distance *= max(r.distance, 1)
+		r.distance *= max(r.distance, 1) / slices.Max(f.breadth) // a wide stage has few generations at each holder, so leaning costs it more
 	}
 }
 

@@ -5,6 +5,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/health"
@@ -21,10 +22,20 @@ const warmUpTime = 15 * time.Second
 // Live is the number of generations that a holder runs, without batch work.
 func Live(h *Holder) int { return max(allLive(h)-h.Report.Batch.Live, 0) }
 
-// load is Live for its speed, plus the part of the usual load that a newcomer is not yet ready for, plus its distance.
+// load is Live for its speed and its stage, plus the part of the usual load that a newcomer is not yet ready for, plus its distance.
 func (f *Fleet) load(h *Holder, now clock.Time) float64 {
 	cold := 1 - min(float64(now-h.ServingSince)/float64(warmUpTime), 1)
-	return float64(Live(h))/speed(h) + cold*f.usualLoad + f.distanceLoad(h)
+	return f.breadth[h.Stage]*float64(Live(h))/speed(h) + cold*f.usualLoad + f.distanceLoad(h)
+}
+
+// breadthOf returns how many times more holders each stage has than most, and at least 1. A stage that has more is
+// dearer, so each generation there counts for that much more. Otherwise the other stages' loads would decide every route.
+func breadthOf(holders []int) (breadth []float64) {
+	usual := max(slices.Sorted(slices.Values(holders))[(len(holders)-1)/2], 1)
+	for _, count := range holders {
+		breadth = append(breadth, max(float64(count)/float64(usual), 1))
+	}
+	return breadth
 }
 
 // shareWarmUp spares a stage the warm-up if its replica has had it. The other stages already bound its share of
