@@ -170,7 +170,7 @@ func (f *Fleet) Set(holders []*Holder, machines bool, rank, gateways int) {
 	for i, r := range f.ring {
 		r.place, r.partners = i, nil
 		r.distance = f.apart(i, rank*len(f.ring)/gateways) * max(float64(gateways)/nearGateways, 1)
-		r.distance *= max(r.distance, 1) / slices.Max(f.breadth) // a wide stage has few generations at each holder, so leaning costs it more
+		r.distance *= max(r.distance, 1)
 	}
 }
 
