@@ -19,9 +19,10 @@ const Memory = 5 * time.Minute
 type member struct {
 	name string
 	position
-	cell   int
-	seated bool // by the deal
-	listed []*Process
+	cell    int
+	seated  bool       // by the deal
+	movedAt clock.Time // by a new deal, or 0
+	listed  []*Process
 	// processes counts those that have the name, or are remembered to have had it.
 	processes int
 }
@@ -72,10 +73,11 @@ type Layout struct {
 	byRole     map[int]int           // members
 	onHost     map[string]int        // listed stages
 
-	deal    Deal
-	cells   []cell
-	owners  map[uint32]*Process // those of the deal, with only their cells
-	changed bool                // the deal or a cell's gateways, since the last Update
+	deal     Deal
+	previous previous
+	cells    []cell
+	owners   map[uint32]*Process // those of the deal and of the previous one, with only their cells
+	changed  bool                // the deal or a cell's gateways, since the last Update
 	dealing
 }
 
@@ -92,22 +94,32 @@ func NewLayout(size Size, stages int) *Layout {
 
 // SetDeal sorts all processes anew.
 func (l *Layout) SetDeal(deal Deal, now clock.Time) {
+	l.previous.follow(l.deal, deal, now)
 	l.deal, l.changed, l.cells = deal, true, make([]cell, deal.count())
 	l.stirredAt, l.dealBy = now, now+maxUnsettled
 	for i := range l.cells {
 		l.cells[i] = cell{stages: map[*Process]struct{}{}, byStage: make([]int, l.stages)}
 	}
 	l.owners = map[uint32]*Process{}
-	for _, owner := range deal.Owners {
-		l.owners[owner.Series] = &Process{Info: roster.Info{Role: roster.Gateway, Deal: deal.ID}, member: &member{cell: owner.Cell}}
+	for _, d := range []Deal{l.previous.deal, deal} {
+		for _, owner := range d.Owners {
+			info := roster.Info{Role: roster.Gateway, Deal: d.ID, Cell: owner.Cell + 1}
+			l.owners[owner.Series] = &Process{Info: info, member: &member{cell: owner.Cell % deal.count()}}
+		}
 	}
 	for _, m := range l.members {
-		l.seat(m)
+		before := m.cell
+		if l.seat(m); m.cell != before {
+			m.movedAt = l.previous.endedAt
+		}
 	}
 }
 
 func (l *Layout) seat(m *member) {
 	m.cell, m.seated = l.deal.cellOf(m.name, m.position)
+	if m.role != gatewayRole {
+		l.previous.stages[l.previous.cellOf(m)][m] = struct{}{}
+	}
 	for _, p := range m.listed {
 		l.enter(p)
 	}
@@ -169,20 +181,24 @@ func (l *Layout) Put(record directory.Record, info roster.Info, now clock.Time) 
 func (l *Layout) memberAt(holder string, at position, now clock.Time) *member {
 	name := roster.PublicName(holder)
 	m := l.members[name]
+	isNew := m == nil
 	switch {
-	case m == nil:
+	case isNew:
 		m = &member{name: name}
 		l.members[name] = m
 	case m.position == at, holder != name: // a successor stays in the cell of the holder that it relieves, until it has the name
 		return m
 	default:
 		l.count(m, -1, now)
+		delete(l.previous.stages[l.previous.cellOf(m)], m)
 		for _, p := range m.listed {
 			l.leave(p)
 		}
 	}
 	m.position = at
-	l.count(m, 1, now)
+	if l.count(m, 1, now); isNew && at.role != gatewayRole {
+		l.noteStage(now)
+	}
 	l.seat(m)
 	return m
 }
@@ -217,6 +233,7 @@ func (l *Layout) Update(now clock.Time) (changed bool) {
 			l.count(p.member, -1, now)
 			p.member.cell = 0 // a stage that is known by its word may outlast it, and its cell
 			delete(l.members, p.member.name)
+			delete(l.previous.stages[l.previous.cellOf(p.member)], p.member)
 		}
 	}
 	changed, l.changed = l.changed, false
