@@ -70,6 +70,8 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Overload costs only the excess](overload-costs-the-excess.md)
 - [A burst waits](a-burst-waits.md)
 - [The need of each stage](need-of-each-stage.md)
+- [One pool for all stages](one-pool.md)
+- [Short routes](short-routes.md)
 
 ## The directory
 

@@ -50,7 +50,7 @@ func TestABurstWaitsForRoomAndIsServed(t *testing.T) {
 }
 
 // The stages' costs are sleeps, so they are the same on any host.
-func TestAPoolSpreadsOutByCostAndEachStageHasItsOwnNeed(t *testing.T) {
+func TestAPoolSpreadsOutByCost(t *testing.T) {
 	begin(t)
 	f := newFleet(t)
 	uneven := []string{"--stages=4", "--work=1", "--call-cost=25ms", "--heavy-stage=2", "--heavy-factor=4", "--step-delay=0"}
@@ -76,8 +76,17 @@ func TestAPoolSpreadsOutByCostAndEachStageHasItsOwnNeed(t *testing.T) {
 
 	awaitReady(t, gateway.URL)
 	burst(t, gateway.URL, 4)
-	f.await("a need for each stage", func(r status.Report) bool { return len(r.Needs) == 4 })
-	if _, metrics := get(t, gateway.URL+"/metrics", ""); strings.Count(metrics, "\nbaton_gateway_holders_needed{stage=") != 4 {
+}
+
+func TestEachStageHasItsOwnNeed(t *testing.T) {
+	r := newRig(t, shape{replicas: 1, nodeFlags: []string{"--heavy-stage=2", "--heavy-factor=500"}})
+	traffic := r.traffic()
+	r.await("that stage 2 has by far the most load", func(report status.Report) bool {
+		n := report.Needs
+		return len(n) == stages && n[2].Load > 4*max(n[0].Load, n[1].Load, n[3].Load) && n[2].Needed >= n[2].Load
+	})
+	traffic.finish()
+	if _, metrics := get(t, r.cluster.URLs()[0]+"/metrics", ""); strings.Count(metrics, "\nbaton_gateway_holders_needed{stage=") != stages {
 		t.Errorf("want a need for each stage:\n%s", metrics)
 	}
 }
