@@ -79,7 +79,7 @@ func TestAPoolSpreadsOutByCost(t *testing.T) {
 }
 
 func TestEachStageHasItsOwnNeed(t *testing.T) {
-	r := newRig(t, shape{replicas: 1, nodeFlags: []string{"--heavy-stage=2", "--heavy-factor=500"}})
+	r := newRig(t, shape{replicas: 1, nodeFlags: []string{"--heavy-stage=2", "--heavy-factor=100"}})
 	traffic := r.traffic()
 	r.await("that stage 2 has by far the most load", func(report status.Report) bool {
 		n := report.Needs

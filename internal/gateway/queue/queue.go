@@ -4,8 +4,8 @@
 // shares the room among keys by their weights. Like the gateway's other parts, it does no I/O and reads no clock.
 //
 // A queue helps only if it empties. In a lasting overload it would add its whole wait to every request, and serve no
-// more of them. So a line closes once its requests have been refused for as long as one may wait, and it opens
-// again when they no longer are. See journal/a-burst-waits.md.
+// more of them. So a line closes once many of its requests have been refused, for as long as one may wait. It
+// opens again when they no longer are. See journal/a-burst-waits.md.
 package queue
 
 import (
@@ -26,6 +26,8 @@ const (
 	callEvery = 20 * time.Millisecond
 	// calmTime with no refusal ends an overload.
 	calmTime = 3 * time.Second
+	// Up to fewRefusals are the tail of a burst. If their line closed, each client that retries at once would get hundreds more.
+	fewRefusals = 32
 	// maxOverloads bounds their table. A class that it has no room for is not known to be overloaded.
 	maxOverloads = 1 << 16
 )
@@ -44,7 +46,10 @@ type line struct {
 }
 
 // overload is a run of one class's refusals.
-type overload struct{ first, last clock.Time }
+type overload struct {
+	first, last clock.Time
+	count       int
+}
 
 // Waiter is a request's place in its line.
 type Waiter struct {
@@ -81,7 +86,7 @@ func (q *Queue) Len() int { return q.requests }
 
 // Takes reports whether a request of some positions could join now.
 func (q *Queue) Takes(class Class, positions int, now clock.Time) bool {
-	if o, known := q.overloads[class]; known && o.last-o.first > q.wait && now-o.last < calmTime {
+	if o, known := q.overloads[class]; known && o.count > fewRefusals && o.last-o.first > q.wait && now-o.last < calmTime {
 		return false
 	}
 	requests, positions := q.requests+1, q.positions+positions
@@ -148,9 +153,9 @@ func (q *Queue) Refused(class Class, now clock.Time) {
 	}
 	switch o, known := q.overloads[class]; {
 	case known && now-o.last < calmTime:
-		q.overloads[class] = overload{o.first, now}
+		q.overloads[class] = overload{o.first, now, o.count + 1}
 	case known || len(q.overloads) < maxOverloads:
-		q.overloads[class] = overload{now, now}
+		q.overloads[class] = overload{now, now, 1}
 	}
 }
 

@@ -93,7 +93,7 @@ func TestOneKeyCannotFillTheQueue(t *testing.T) {
 
 func TestALineIsClosedOnlyDuringALastingOverload(t *testing.T) {
 	q, now := New(5*time.Second), clock.Time(0)
-	for ; now <= 5*time.Second; now += time.Second {
+	for ; now <= 5*time.Second; now += 100 * time.Millisecond {
 		if q.Refused(a, now); !q.Takes(a, 1, now) {
 			t.Fatalf("it is closed after %v of refusals", now)
 		}
@@ -107,5 +107,14 @@ func TestALineIsClosedOnlyDuringALastingOverload(t *testing.T) {
 	}
 	if q.Refused(b, now+time.Minute); len(q.overloads) != 1 {
 		t.Errorf("%d overloads are remembered, want only the latest", len(q.overloads))
+	}
+}
+
+func TestTheLastClientOfABurstKeepsItsLineOpen(t *testing.T) {
+	q := New(2 * time.Second)
+	for now := clock.Time(0); now < time.Minute; now += 2 * time.Second {
+		if q.Refused(a, now); !q.Takes(a, 1, now) {
+			t.Fatalf("it is closed after %v", now)
+		}
 	}
 }
