@@ -54,7 +54,7 @@ func TestAPoolSpreadsOutByCost(t *testing.T) {
 	begin(t)
 	f := newFleet(t)
 	uneven := []string{"--stages=4", "--work=1", "--call-cost=25ms", "--heavy-stage=2", "--heavy-factor=4", "--step-delay=0"}
-	_, gateway := f.node("gateway", slices.Concat(uneven, calm)...)
+	_, gateway := f.node("gateway", slices.Concat(uneven, calm, []string{"--queue-time=1m"})...)
 	for i := range 14 {
 		background(t, slices.Concat([]string{"stage", "--zone", fmt.Sprint("zone-", i%2)}, f.flags, uneven)...)
 	}
@@ -79,13 +79,12 @@ func TestAPoolSpreadsOutByCost(t *testing.T) {
 }
 
 func TestEachStageHasItsOwnNeed(t *testing.T) {
-	r := newRig(t, shape{replicas: 1, nodeFlags: []string{"--heavy-stage=2", "--heavy-factor=100"}})
-	traffic := r.traffic()
+	r := newRig(t, shape{replicas: 1, nodeFlags: []string{"--heavy-stage=2", "--heavy-factor=100"}, gatewayFlags: []string{"--queue-time=1m", calm[0]}})
 	r.await("that stage 2 has by far the most load", func(report status.Report) bool {
+		burst(t, r.cluster.URLs()[0], 2)
 		n := report.Needs
 		return len(n) == stages && n[2].Load > 4*max(n[0].Load, n[1].Load, n[3].Load) && n[2].Needed >= n[2].Load
 	})
-	traffic.finish()
 	if _, metrics := get(t, r.cluster.URLs()[0]+"/metrics", ""); strings.Count(metrics, "\nbaton_gateway_holders_needed{stage=") != stages {
 		t.Errorf("want a need for each stage:\n%s", metrics)
 	}
