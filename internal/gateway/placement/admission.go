@@ -134,12 +134,12 @@ func chargePrompts(h *Holder, size int, work time.Duration) {
 	}
 }
 
-// excessWait is how far a prompt's wait would be over its limit, or 0. In an overload a long prompt has
-// to pass the limits of shorter ones too, so that all lengths are refused alike.
+// excessWait is how far a prompt's wait would be over its limit, or 0. A long prompt has to pass the
+// limits of shorter ones too, so that an overload refuses all lengths alike.
 func (f *Fleet) excessWait(h *Holder, request *Request, positions int, now clock.Time) time.Duration {
 	r, own := &h.Report, timeFor(h, positions)
 	standing := times(drained(h, r.Standing, now), 1-request.Leeway)
-	wait := max(drained(h, r.Waits[0], now)+standingWeight*standing-request.patience(own), f.unmeasuredWait(h, Live(h), positions))
+	wait := max(drained(h, r.Waits[0], now)+standingWeight*standing, f.unmeasuredWait(h, Live(h), positions))
 	if size := wire.PromptSize(own); size > 0 {
 		// In an overload short prompts use all the spare time, so this one waits for the whole backlog.
 		ahead := max(r.Waits[size], times(r.Backlog, request.blame()))
