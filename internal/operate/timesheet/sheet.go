@@ -1,7 +1,7 @@
 // Package timesheet is one process's account of its last seconds: what its time went to, how long tokens
 // spent in each phase there, and how quick its links were. Package breakdown puts a fleet's together.
 //
-// A process only counts, and sends nothing until it is asked. See journal/where-the-time-goes.md.
+// A process only counts, and sends nothing until it is asked. See journal/timesheets.md.
 package timesheet
 
 import (
