@@ -12,6 +12,7 @@ import (
 
 // This file sends what has been exported for a standby. An export gets the engine only between two calls, so it
 // may have to be large. A link should get little at a time, so the export goes out in pieces, beside the next calls.
+// Like a prompt's outputs, pieces wait for link.Session.Room, so that they cannot fill a thin cable ahead of heartbeats.
 
 // A fast rate gets larger pieces, one in each pieceInterval. Beyond cachedBytes they would leave the processor's cache between two copies.
 const (
@@ -21,9 +22,15 @@ const (
 
 // outgoing is the exports that are not wholly sent, the oldest first.
 type outgoing struct {
-	exports []transfer
+	exports []unsent
 	bytes   int64 // of those, and of the exports in the job. It is at most Holder.ExportRoom and a piece for each.
 	piece   []byte
+}
+
+// unsent is an export on its way out.
+type unsent struct {
+	transfer
+	paidTo int // the end of the positions that the scheduler has charged to its rate
 }
 
 // exportBuffers[n] holds buffers of 1<<n bytes.
@@ -67,18 +74,19 @@ func (o *outgoing) takeBack(t *transfer) {
 	}
 }
 
-// finishCopy sends the first piece of an export, for which the scheduler has paid already.
+// finishCopy sends the first piece of an export, for which the scheduler has paid already, as far as its link has room.
 func (h *Holder) finishCopy(t *transfer, now clock.Time) {
 	if t.feed.closed {
 		return
 	}
-	if h.sendPiece(t, now); t.left() > 0 {
+	paidTo := t.start + min(t.count, h.PieceSize())
+	if h.sendUpTo(t, paidTo, now); t.left() > 0 {
 		if t.lent == nil {
 			inScratch := t.bytes
 			h.outgoing.lend(t, len(inScratch))
 			copy(t.bytes, inScratch)
 		}
-		h.outgoing.exports = append(h.outgoing.exports, *t)
+		h.outgoing.exports = append(h.outgoing.exports, unsent{*t, paidTo})
 		t.lent = nil
 	}
 }
@@ -86,10 +94,19 @@ func (h *Holder) finishCopy(t *transfer, now clock.Time) {
 // left is the positions of an export that have yet to be sent.
 func (t *transfer) left() int { return t.start + t.count - t.feed.Next() }
 
-// sendPiece returns the bytes that it has sent.
-func (h *Holder) sendPiece(t *transfer, now clock.Time) int {
+func (t *transfer) hasRoom() bool { return !t.feed.closed && t.feed.Link.Room() > 0 }
+
+// sendUpTo sends an export's positions below some end, as far as its link has room.
+func (h *Holder) sendUpTo(t *transfer, end int, now clock.Time) {
+	for t.feed.Next() < end && t.hasRoom() {
+		h.sendPiece(t, end-t.feed.Next(), now)
+	}
+}
+
+// sendPiece sends up to some positions, and returns their bytes.
+func (h *Holder) sendPiece(t *transfer, most int, now clock.Time) int {
 	b, f := t.from, t.feed
-	count := min(t.left(), h.PieceSize())
+	count := min(t.left(), most, h.PieceSize(), (f.Link.Room()-1)/h.copyBytes+1)
 	payload, last := t.bytes, count == t.left()
 	if count < t.count {
 		h.outgoing.piece = slices.Grow(h.outgoing.piece[:0], count*h.copyBytes)
@@ -97,6 +114,7 @@ func (h *Holder) sendPiece(t *transfer, now clock.Time) int {
 		h.copyPositions(payload, 0, t.bytes, f.Next()-t.start, count)
 	}
 	h.sendCopy(b, f, count, payload, t.all && last)
+	f.Link.SentBulk()
 	f.exporting, b.copiedAt = !last, now
 	h.pump(b)
 	return len(payload)
@@ -104,14 +122,12 @@ func (h *Holder) sendPiece(t *transfer, now clock.Time) int {
 
 // isSending reports whether a link has yet to take all that was exported for it.
 func (h *Holder) isSending(s *link.Session) bool {
-	return slices.ContainsFunc(h.outgoing.exports, func(t transfer) bool { return t.feed.Link == s })
+	return slices.ContainsFunc(h.outgoing.exports, func(t unsent) bool { return t.feed.Link == s })
 }
 
 // nextPiece returns the index of an export whose link can take a piece, or -1.
 func (h *Holder) nextPiece() int {
-	return slices.IndexFunc(h.outgoing.exports, func(t transfer) bool {
-		return !t.feed.closed && h.mayCopy(t.feed.Link)
-	})
+	return slices.IndexFunc(h.outgoing.exports, func(t unsent) bool { return t.hasRoom() && h.mayCopy(t.feed.Link) })
 }
 
 // HasPiece reports whether SendPiece would send one.
@@ -120,20 +136,22 @@ func (h *Holder) HasPiece() bool { return h.nextPiece() >= 0 }
 // SendPiece sends a further piece of some export, and returns its bytes. It needs no open job.
 func (h *Holder) SendPiece(now clock.Time) (bytes int) {
 	if i := h.nextPiece(); i >= 0 {
-		bytes = h.sendPiece(&h.outgoing.exports[i], now)
+		t := &h.outgoing.exports[i].transfer
+		bytes = h.sendPiece(t, t.left(), now)
 		h.tendExports(now)
 	}
 	return bytes
 }
 
-// tendExports sends at once those that a stream waits for, and forgets those that are over.
+// tendExports sends what is paid for and what a stream waits for, and forgets the exports that are over.
 func (h *Holder) tendExports(now clock.Time) {
 	o := &h.outgoing
 	for i := 0; i < len(o.exports); {
-		t := o.exports[i]
-		for !t.feed.closed && t.from.yielding && t.left() > 0 {
-			h.sendPiece(&t, now)
+		t, end := o.exports[i].transfer, o.exports[i].paidTo
+		if t.from.yielding {
+			end = t.start + t.count
 		}
+		h.sendUpTo(&t, end, now)
 		if !t.feed.closed && t.left() > 0 {
 			i++
 			continue

@@ -74,15 +74,17 @@ func alarmsFromCopies(t *testing.T, mbit int) error {
 	return nil
 }
 
-func TestCopiesOnACableOfFiftyMegabitsCauseNoFailover(t *testing.T) {
+func TestCopiesOnAThinCableCauseNoFailover(t *testing.T) {
 	t.Parallel()
-	if err := alarmsFromCopies(t, 50); err != nil {
-		t.Error(err)
+	for _, mbit := range []int{7, 50} {
+		if err := alarmsFromCopies(t, mbit); err != nil {
+			t.Errorf("at %d Mbit/s: %v", mbit, err)
+		}
 	}
 }
 
-// Copies do not go in flights.
-func TestKnownCopiesOnAThinCableCauseFailovers(t *testing.T) {
+// As with activations, the first flights of several links fill this cable for longer than a permit.
+func TestKnownCopiesOnACableOfTwoMegabitsCauseFailovers(t *testing.T) {
 	t.Parallel()
-	known.Fails(t, "thin-cable-redoes-steps", alarmsFromCopies(t, 4))
+	known.Fails(t, "thin-cable-redoes-steps", alarmsFromCopies(t, 2))
 }
