@@ -91,3 +91,9 @@ type Buffered interface {
 	// HasFrame reports whether the next frame is already read, so that Receive will return it with no I/O.
 	HasFrame() bool
 }
+
+// Gathering is a Conn that can send a frame from two slices. A node then need not copy bulk data to put a header before it.
+type Gathering interface {
+	// SendSplit is Send for the frames heads[i] followed by tails[i].
+	SendSplit(heads, tails [][]byte) error
+}

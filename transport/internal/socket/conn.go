@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -35,9 +36,11 @@ type conn struct {
 	outbox  outbox
 	headers []byte
 	pieces  [][]byte
+	ringOut ringWriter
 
 	// The receiver's.
 	inbox   inbox
+	ringIn  ringReader
 	tryRead func(fd uintptr) bool // bound once, so that a read allocates nothing
 	readErr error
 }
@@ -58,40 +61,112 @@ func newConn(socket net.Conn) *conn {
 	return c
 }
 
-func (c *conn) Send(frames ...[]byte) error {
+// allowRings lets large frames go through shared memory, if the peer can read a ring and seems to be on this machine.
+func (c *conn) allowRings(peer greeting, slots chan struct{}) {
+	near, isTCP := c.socket.LocalAddr().(*net.TCPAddr)
+	far, _ := c.socket.RemoteAddr().(*net.TCPAddr)
+	if peer.readsRings() && (!isTCP || far != nil && (far.IP.Equal(near.IP) || far.IP.IsLoopback())) {
+		c.ringOut.slots, c.ringIn.allowed = slots, true
+	}
+}
+
+func (c *conn) Send(frames ...[]byte) error { return c.SendSplit(frames, nil) }
+
+// SendSplit implements transport.Gathering.
+func (c *conn) SendSplit(heads, tails [][]byte) error {
 	c.sendMu.Lock()
 	defer c.sendMu.Unlock()
-	c.headers = c.headers[:0]
-	for _, frame := range frames {
-		if len(frame) > transport.MaxFrame {
-			return frameSizeError(uint64(len(frame)))
+	tailOf := func(i int) []byte {
+		if tails == nil {
+			return nil
 		}
-		c.headers = binary.LittleEndian.AppendUint32(c.headers, uint32(len(frame)))
+		return tails[i]
 	}
+	for i, head := range heads {
+		if size := len(head) + len(tailOf(i)); size > transport.MaxFrame {
+			return frameSizeError(uint64(size))
+		}
+	}
+	c.headers = slices.Grow(c.headers[:0], len(heads)*(headerBytes+placedBytes)) // so that pieces can point into it
+	for i, head := range heads {
+		c.addFrame(head, tailOf(i))
+	}
+	if note := c.ringOut.offer(); note != nil {
+		c.addNote(note)
+	}
+	return c.flush()
+}
+
+func (c *conn) addFrame(head, tail []byte) {
+	size, header := len(head)+len(tail), c.headers[len(c.headers):][:headerBytes+placedBytes]
+	c.headers = c.headers[:len(c.headers)+len(header)]
+	if size >= largeFrame && c.ringOut.slots != nil {
+		if c.ringOut.sent += size; c.ringOut.timer == nil {
+			c.ringOut.timer = time.AfterFunc(ringRest, c.tendRing)
+		}
+		if c.ringOut.place(head, tail, header[headerBytes:]) {
+			binary.LittleEndian.PutUint32(header, noteFlag|placedBytes)
+			c.pieces = append(c.pieces, header)
+			return
+		}
+	}
+	binary.LittleEndian.PutUint32(header, uint32(size))
+	if c.pieces = append(c.pieces, header[:headerBytes], head); len(tail) > 0 {
+		c.pieces = append(c.pieces, tail)
+	}
+}
+
+func (c *conn) addNote(note []byte) {
+	c.pieces = append(c.pieces, binary.LittleEndian.AppendUint32(nil, noteFlag|uint32(len(note))), note)
+}
+
+func (c *conn) flush() error {
+	pieces := c.pieces
 	c.pieces = c.pieces[:0]
-	for i, frame := range frames {
-		c.pieces = append(c.pieces, c.headers[i*headerBytes:][:headerBytes], frame)
-	}
-	defer clear(c.pieces)
+	defer clear(pieces)
 	if c.tls != nil {
-		return c.encrypt(c.pieces)
+		return c.encrypt(pieces)
 	}
-	return c.outbox.write(c.pieces)
+	return c.outbox.write(pieces)
+}
+
+// tendRing runs once in each ringRest while there are many large frames, and then frees their ring.
+func (c *conn) tendRing() {
+	c.sendMu.Lock()
+	defer c.sendMu.Unlock()
+	w := &c.ringOut
+	if w.sent >= ringBytes/4 {
+		w.sent = 0
+		w.timer.Reset(ringRest)
+		return
+	}
+	if w.timer, w.sent = nil, 0; w.ring != nil {
+		w.drop()
+		c.addNote([]byte{noteEnd})
+		_ = c.flush() // the reader finds a broken connection too
+	}
 }
 
 func (c *conn) Receive() ([]byte, error) {
+	c.ringIn.release()
 	for c.readErr == nil {
 		frame, ok, err := c.inbox.next()
+		if ok && c.inbox.isNote {
+			if frame, err = c.ringIn.take(frame); frame == nil && err == nil {
+				continue
+			}
+		}
 		switch {
-		case ok:
-			return frame, nil
 		case err != nil:
 			c.readErr = err
 			reset(c.socket)
+		case ok:
+			return frame, nil
 		default:
 			c.fill()
 		}
 	}
+	c.ringIn.close()
 	if errors.Is(c.readErr, io.EOF) && !c.inbox.empty() {
 		return nil, io.ErrUnexpectedEOF
 	}

@@ -36,6 +36,8 @@ const (
 	magic           = "baton"
 	version         = 2
 	acknowledgement = 0x06
+	// ringsMark starts a nonce, since a greeting has no other room that earlier releases ignore.
+	ringsMark = "ring"
 )
 
 // purpose is what a connection is for.
@@ -82,7 +84,7 @@ type greeting struct {
 
 func (t *Transport) greeting(local localID) greeting {
 	g := greeting{version: version, local: local}
-	_, _ = rand.Read(g.nonce[:]) // documented never to fail
+	_, _ = rand.Read(g.nonce[copy(g.nonce[:], ringsMark):]) // documented never to fail
 	switch {
 	case t.tls != nil:
 		g.mode = modeTLS
@@ -91,6 +93,9 @@ func (t *Transport) greeting(local localID) greeting {
 	}
 	return g
 }
+
+// readsRings is false for the releases that would take a note for a frame that is too large.
+func (g greeting) readsRings() bool { return string(g.nonce[:len(ringsMark)]) == ringsMark }
 
 func (g greeting) encode() []byte {
 	return slices.Concat([]byte(magic), []byte{g.version, byte(g.mode)}, g.nonce[:], g.local[:])

@@ -9,6 +9,7 @@ import (
 
 const (
 	headerBytes = 4
+	noteFlag    = 1 << 31 // see ring.go
 
 	minReadBuffer = 4 << 10
 	// maxBatchBuffer is how far a buffer grows just to take more frames in one read.
@@ -31,6 +32,7 @@ type inbox struct {
 	buffer     *[]byte // nil while the connection is idle
 	start, end int     // the bytes that are not yet returned
 	want       int     // the size, with its header, of the frame at start; 0 until that is known
+	isNote     bool    // what next last returned
 	size       int     // what recent traffic says the buffer should be
 	lightReads int
 }
@@ -49,10 +51,12 @@ func (in *inbox) next() (frame []byte, ok bool, err error) {
 		return nil, false, nil
 	}
 	data := (*in.buffer)[in.start:in.end]
-	size := binary.LittleEndian.Uint32(data)
+	header := binary.LittleEndian.Uint32(data)
+	size := header &^ noteFlag
 	if size > transport.MaxFrame {
-		return nil, false, frameSizeError(uint64(size))
+		return nil, false, frameSizeError(uint64(header))
 	}
+	in.isNote = size != header
 	if in.want = headerBytes + int(size); in.want > len(data) {
 		return nil, false, nil
 	}

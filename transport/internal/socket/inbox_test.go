@@ -22,7 +22,7 @@ func encode(sizes ...int) (stream []byte) {
 // decodeWhole is the obvious decoder, for a stream that is all there.
 func decodeWhole(stream []byte) (frames [][]byte, oversized bool) {
 	for len(stream) >= headerBytes {
-		size, rest := int(binary.LittleEndian.Uint32(stream)), stream[headerBytes:]
+		size, rest := int(binary.LittleEndian.Uint32(stream)&^noteFlag), stream[headerBytes:]
 		if size > transport.MaxFrame || size > len(rest) {
 			return frames, size > transport.MaxFrame
 		}

@@ -159,6 +159,7 @@ func (l *listener) handshake(ctx context.Context, c *conn) (p purpose, err error
 		}
 		return c.startTLS(tls.Server, t.tls)
 	})
+	c.allowRings(call.hello, t.rings)
 	if err != nil && errors.Is(context.Cause(ctx), errCrowdedOut) {
 		err = errCrowdedOut
 	}

@@ -2,6 +2,7 @@
 //
 // Every connection starts with the greetings in handshake.go. A data connection then carries
 // frames, each a 4-byte little-endian length and that many bytes, inside TLS if both ends ask.
+// Within a machine, large ones may go through shared memory: see ring.go.
 package socket
 
 import (
@@ -70,8 +71,9 @@ type Transport struct {
 	local       bool
 	logger      *slog.Logger
 	limits      limits
-	refusals    refusalLog // of its own dials
-	err         error      // what is wrong with the Config
+	refusals    refusalLog    // of its own dials
+	rings       chan struct{} // has one for each that it writes to
+	err         error         // what is wrong with the Config
 
 	reportIndirect sync.Once
 }
@@ -83,6 +85,7 @@ func (t *Transport) Cleartext() bool { return t.tls == nil }
 func New(config Config) *Transport {
 	t := &Transport{
 		local:  config.Local,
+		rings:  make(chan struct{}, maxRings),
 		limits: limits{handshakeTime: 5 * time.Second, handshakes: 2048, connections: 32768},
 	}
 	t.logger, _ = spool.Logger(cmp.Or(config.Logger, slog.Default())) // a stuck log must not stop accepts
@@ -105,6 +108,7 @@ func (t *Transport) Dial(ctx context.Context, address string) (transport.Conn, e
 		call = t.preferLocal(ctx, call)
 	}
 	c := newConn(call.socket)
+	c.allowRings(call.answer, t.rings)
 	err = t.bounded(ctx, call.socket, func() error {
 		if err := call.state(purposeData); err != nil || call.tls == nil {
 			return err
