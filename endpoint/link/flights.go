@@ -91,7 +91,7 @@ func (s *Session) noteFlown(after uint64, now clock.Time) {
 	}
 	f.first, f.bytes, f.sentAt, f.firstAt = 0, 0, now, 0
 	for _, frame := range s.out.frames[after+1-s.out.acked : f.last-s.out.acked] {
-		f.first, f.bytes = after+1, f.bytes+len(frame.bytes)
+		f.first, f.bytes = after+1, f.bytes+frame.size()
 	}
 }
 

@@ -15,8 +15,8 @@ const (
 // chunkPools[n] holds buffers of 1<<n bytes.
 var chunkPools [32]sync.Pool
 
-// outbox keeps a session's frames until the peer has them. Messages are copied once, into the
-// frame that carries them, and frames are cut from pooled chunks, so an idle session holds nothing.
+// outbox keeps a session's frames until the peer has them. Messages are lent, or copied once into the
+// frame that carries them. Frames are cut from pooled chunks, so an idle session holds nothing.
 type outbox struct {
 	frames []outFrame // numbered from acked+1
 	acked  uint64
@@ -30,16 +30,25 @@ type outbox struct {
 type outFrame struct {
 	bytes []byte
 	frees *[]byte // the chunk that ends with this frame
+	tail  []byte  // follows bytes, and is on loan
+	loan  Loan
 }
+
+func (f *outFrame) size() int { return len(f.bytes) + len(f.tail) }
 
 func (o *outbox) last() uint64 { return o.acked + uint64(len(o.frames)) }
 
 // add puts one message, given in two parts, into the open frame.
 func (o *outbox) add(head, body []byte) {
-	size := len(head) + len(body)
-	room := o.reserve(frameData, lengthBytes+size)
-	binary.LittleEndian.PutUint32(room, uint32(size))
-	copy(room[lengthBytes+copy(room[lengthBytes:], head):], body)
+	room := o.reserveMessage(len(head)+len(body), 0)
+	copy(room[copy(room, head):], body)
+}
+
+// reserveMessage returns room for the first n bytes of a message that has some more on loan.
+func (o *outbox) reserveMessage(n, lent int) []byte {
+	room := o.reserve(frameData, lengthBytes+n)
+	binary.LittleEndian.PutUint32(room, uint32(n+lent))
+	return room[lengthBytes:]
 }
 
 // reserve returns n more bytes of the open frame, and opens one of the given kind if need be.
@@ -87,9 +96,10 @@ func (o *outbox) ack(sequence uint64) bool {
 	}
 	n := int(sequence - o.acked)
 	for _, frame := range o.frames[:n] {
-		o.bytes -= len(frame.bytes)
+		o.bytes -= frame.size()
 		freeChunk(frame.frees)
 	}
+	returnLoans(o.frames[:n])
 	left := copy(o.frames, o.frames[n:])
 	clear(o.frames[left:])
 	o.frames, o.acked = o.frames[:left], sequence

@@ -103,11 +103,15 @@ func (s *Session) SendLater(message []byte) {
 }
 
 func (s *Session) queue(head, body []byte) {
+	s.beginWaiting()
+	s.out.add(head, body)
+	s.noteQueued()
+}
+
+func (s *Session) beginWaiting() {
 	if s.out.bytes == 0 {
 		s.waitingAt = clock.Never // until the next flush
 	}
-	s.out.add(head, body)
-	s.noteQueued()
 }
 
 func (s *Session) touch() {
@@ -284,9 +288,9 @@ func (s *Session) flush(now clock.Time) {
 	if !s.up {
 		return
 	}
-	frames := t.batch[:0]
+	frames, unsent := t.batch[:0], s.out.frames[s.sent-s.out.acked:]
 	s.noteFlown(s.sent, now)
-	for _, frame := range s.out.frames[s.sent-s.out.acked:] {
+	for _, frame := range unsent {
 		s.sent++
 		if s.sent <= s.flight.last && frame.bytes[0] == frameData {
 			frame.bytes[0] = frameFlight
@@ -305,7 +309,7 @@ func (s *Session) flush(now clock.Time) {
 	}
 	if len(frames) > 0 {
 		s.owesAck, s.unacked, s.spokeAt = false, 0, now
-		t.network.Send(s.conn, frames)
+		s.send(frames, unsent)
 	}
 	clear(frames)
 	t.batch = frames

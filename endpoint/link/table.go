@@ -28,6 +28,7 @@ type Table struct {
 	owedTill  clock.Time // the end of the proofs that were given and not handed back
 
 	network   Network
+	gatherer  Gatherer // the network, or nil
 	handler   Handler
 	previewer Previewer // the handler, or nil
 	random    *rand.Rand
@@ -56,7 +57,7 @@ type Table struct {
 	lastQuestion uint64
 
 	dirty, postponed, sweeping []*Session
-	batch                      [][]byte
+	batch, tails               [][]byte
 	previewed                  [PreviewSize][]byte
 	bare                       [headerBytes]byte
 	codec                      codec.Codec
@@ -70,8 +71,9 @@ type looseConn struct {
 // NewTable returns the table of an instance that has no name yet.
 func NewTable(instance uint64, network Network, handler Handler, random *rand.Rand, log *slog.Logger) *Table {
 	previewer, _ := handler.(Previewer)
+	gatherer, _ := network.(Gatherer)
 	return &Table{
-		instance: instance, network: network, handler: handler, previewer: previewer, random: random, log: log,
+		instance: instance, network: network, gatherer: gatherer, handler: handler, previewer: previewer, random: random, log: log,
 		shared: map[uint64]*Session{}, accepted: map[uint64]*Session{}, conns: map[ConnID]*Session{}, redialAt: clock.Never,
 		repeatedAsks: budget.New(askBurst, maxAskEvery), bridges: map[ConnID]*bridge{},
 	}
@@ -246,6 +248,7 @@ func (t *Table) remove(s *Session, proofReturned bool) {
 	if !proofReturned {
 		t.owedTill = max(t.owedTill, s.promised)
 	}
+	returnLoans(s.out.frames)
 	s.closed, s.removed, s.up, s.held, s.out, s.flight = true, true, false, nil, outbox{}, flight{}
 	t.hangUp(&s.conn)
 	t.hangUp(&s.rival)

@@ -88,6 +88,14 @@ func (w *network) Send(id link.ConnID, frames [][]byte) {
 	}
 }
 
+// SendSplit implements link.Gatherer.
+func (w *network) SendSplit(id link.ConnID, heads, tails [][]byte) {
+	w.node.commitAudit()
+	if c := w.conns[id]; c != nil {
+		w.node.post.writeSplit(&c.outlet, c.wire, heads, tails)
+	}
+}
+
 func (w *network) Gaps(id link.ConnID) int {
 	if c := w.conns[id]; c != nil {
 		if wire, ok := c.wire.(transport.Lossy); ok {

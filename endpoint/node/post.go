@@ -101,3 +101,28 @@ func (p *post) write(o *outlet, wire transport.Conn, frames [][]byte) {
 		_ = wire.Close() // its reader reports the break
 	}
 }
+
+// writeSplit is write for frames in two parts. Only a turn calls it, so no new parcel can come between its two writes.
+func (p *post) writeSplit(o *outlet, wire transport.Conn, heads, tails [][]byte) {
+	p.write(o, wire, nil)
+	o.writing.Lock()
+	defer o.writing.Unlock()
+	if sendSplit(wire, heads, tails) != nil {
+		_ = wire.Close()
+	}
+}
+
+var joinedFrames = sync.Pool{New: func() any { return new([]byte) }}
+
+func sendSplit(wire transport.Conn, heads, tails [][]byte) (err error) {
+	if gathering, ok := wire.(transport.Gathering); ok {
+		return gathering.SendSplit(heads, tails)
+	}
+	joined, _ := joinedFrames.Get().(*[]byte)
+	defer joinedFrames.Put(joined)
+	for i := 0; i < len(heads) && err == nil; i++ {
+		*joined = append(append((*joined)[:0], heads[i]...), tails[i]...)
+		err = wire.Send(*joined)
+	}
+	return err
+}

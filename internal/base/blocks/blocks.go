@@ -24,11 +24,12 @@ type Pool struct {
 	shift       int // a block has 1<<shift records
 	free        sync.Pool
 	shared      map[string]sharedBlock // by their contents
+	lent        map[*byte]*Loan
 }
 
 // NewPool returns a pool for records of the given size.
 func NewPool(recordBytes int) *Pool {
-	p := &Pool{recordBytes: recordBytes, shift: shiftFor(recordBytes), shared: map[string]sharedBlock{}}
+	p := &Pool{recordBytes: recordBytes, shift: shiftFor(recordBytes), shared: map[string]sharedBlock{}, lent: map[*byte]*Loan{}}
 	p.free.New = func() any { return unsafe.SliceData(make([]byte, recordBytes<<p.shift)) }
 	return p
 }
@@ -149,7 +150,7 @@ func (a *Array) Forget(index int) {
 func (a *Array) giveBack(from, to int) {
 	for i := from; i < to; i++ {
 		if block := a.blocks[i]; block != nil && i >= a.forked && (i >= a.shared || a.pool.leave(block)) {
-			a.pool.free.Put(block)
+			a.pool.put(block)
 		}
 		a.blocks[i] = nil
 	}

@@ -32,7 +32,7 @@ func (h *Holder) offerCopy(b *binding, f *feed) {
 	}
 	repairing := b.released < due && !b.yielding && (!f.catchUp || b.computed() > 0)
 	if copyable <= f.Next() && !f.caughtUp && !repairing {
-		h.sendCopy(b, f, 0, nil, true)
+		h.sendCopy(b, f, 0, nil, nil, true)
 	}
 	if min(copyable, f.Credit) > f.Next() {
 		h.scheduler.QueueExport(Export{b, f})
@@ -93,7 +93,8 @@ func (h *Holder) startCopy(b *binding, f *feed, most int) {
 	}
 }
 
-func (h *Holder) sendCopy(b *binding, f *feed, count int, payload []byte, all bool) {
+// sendCopy gives the link one use of the buffer that holds the payload, if one does.
+func (h *Holder) sendCopy(b *binding, f *feed, count int, payload []byte, buffer *exportBuffer, all bool) {
 	m := wire.Copy{Data: wire.Data{Pair: f.Pair(), From: f.Next(), Count: count}, CaughtUp: all, Exposed: h.reports.exposed, Makers: b.makers}
 	if !slices.Equal(f.doubts, b.doubts) {
 		f.doubts, m.Doubts = b.doubts, b.doubts.Send(f.Link)
@@ -102,7 +103,11 @@ func (h *Holder) sendCopy(b *binding, f *feed, count int, payload []byte, all bo
 	payload = b.appendNotes(payload, m.From, f.Next())
 	h.windowOf(f.Link).sent += len(payload)
 	f.caughtUp, b.copied = f.caughtUp || all, max(b.copied, f.Next())
-	h.coder.SendCopy(f.Link, m, payload)
+	if buffer == nil {
+		h.coder.SendCopy(f.Link, m, payload)
+	} else {
+		h.coder.LendCopy(f.Link, m, payload, buffer)
+	}
 }
 
 func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clock.Time) error {

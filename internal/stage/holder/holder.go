@@ -186,6 +186,7 @@ func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 // Start gives the holder the links of a new instance.
 func (h *Holder) Start(links *link.Table) {
 	h.links = links
+	h.logPool.ForgetLoans() // the last instance's table is gone
 	h.startJudgement(links.Instance())
 	h.cpu.wait = 0 // or the freeze that ended the last instance would count
 }

@@ -24,7 +24,6 @@ const (
 type outgoing struct {
 	exports []unsent
 	bytes   int64 // of those, and of the exports in the job. It is at most Holder.ExportRoom and a piece for each.
-	piece   []byte
 }
 
 // unsent is an export on its way out.
@@ -33,8 +32,31 @@ type unsent struct {
 	paidTo int // the end of the positions that the scheduler has charged to its rate
 }
 
+// exportBuffer is shared by an export and by the link that sends it. It is a link.Loan.
+type exportBuffer struct {
+	bytes []byte
+	users int
+}
+
 // exportBuffers[n] holds buffers of 1<<n bytes.
 var exportBuffers [bits.UintSize]sync.Pool
+
+// newExportBuffer returns a buffer with one user, and its first bytes.
+func newExportBuffer(size int) (*exportBuffer, []byte) {
+	class := bits.Len(uint(size - 1))
+	b, _ := exportBuffers[class].Get().(*exportBuffer)
+	if b == nil {
+		b = &exportBuffer{bytes: make([]byte, 1<<class)}
+	}
+	b.users = 1
+	return b, b.bytes[:size:size]
+}
+
+func (b *exportBuffer) Return() {
+	if b.users--; b.users == 0 {
+		exportBuffers[bits.Len(uint(len(b.bytes)-1))].Put(b)
+	}
+}
 
 // ExportRoom is the most bytes that exports may take on their way out. An engine that has long calls and cannot
 // export beside them needs a call's worth of the network's rate, so they may borrow memory that is idle.
@@ -59,16 +81,13 @@ func (h *Holder) PieceBytes(cost Cost) int {
 
 // lend gives a transfer a buffer that outlasts its job.
 func (o *outgoing) lend(t *transfer, size int) {
-	class := bits.Len(uint(size - 1))
-	if t.lent, _ = exportBuffers[class].Get().(*[]byte); t.lent == nil {
-		t.lent = new(make([]byte, 1<<class))
-	}
-	t.bytes, o.bytes = (*t.lent)[:size:size], o.bytes+int64(size)
+	t.lent, t.bytes = newExportBuffer(size)
+	o.bytes += int64(size)
 }
 
 func (o *outgoing) takeBack(t *transfer) {
 	if t.lent != nil {
-		exportBuffers[bits.Len(uint(len(*t.lent)-1))].Put(t.lent)
+		t.lent.Return()
 		o.bytes -= int64(len(t.bytes))
 		t.lent, t.bytes = nil, nil
 	}
@@ -107,13 +126,14 @@ func (h *Holder) sendUpTo(t *transfer, end int, now clock.Time) {
 func (h *Holder) sendPiece(t *transfer, most int, now clock.Time) int {
 	b, f := t.from, t.feed
 	count := min(t.left(), most, h.PieceSize(), (f.Link.Room()-1)/h.copyBytes+1)
-	payload, last := t.bytes, count == t.left()
+	buffer, payload, last := t.lent, t.bytes, count == t.left()
 	if count < t.count {
-		h.outgoing.piece = slices.Grow(h.outgoing.piece[:0], count*h.copyBytes)
-		payload = h.outgoing.piece[:count*h.copyBytes]
+		buffer, payload = newExportBuffer(count * h.copyBytes)
 		h.copyPositions(payload, 0, t.bytes, f.Next()-t.start, count)
+	} else if buffer != nil {
+		buffer.users++
 	}
-	h.sendCopy(b, f, count, payload, t.all && last)
+	h.sendCopy(b, f, count, payload, buffer, t.all && last)
 	f.Link.SentBulk()
 	f.exporting, b.copiedAt = !last, now
 	h.pump(b)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
@@ -26,8 +27,8 @@ type transfer struct {
 	feed         *feed
 	start, count int
 	bytes        []byte
-	lent         *[]byte // holds bytes, unless the job does
-	all          bool    // the source had no more when the transfer began
+	lent         *exportBuffer // holds bytes, unless the job does
+	all          bool          // the source had no more when the transfer began
 	err          error
 }
 
@@ -58,7 +59,7 @@ func lastInSum(bytes []byte) uint32 {
 // addTransfer gives a transfer its buffer, pins its bindings and adds it to the job.
 func (h *Holder) addTransfer(t transfer) []byte {
 	job := h.filling()
-	if t.feed != nil && t.count > h.PieceSize() {
+	if t.feed != nil && (t.count > h.PieceSize() || t.count*h.copyBytes >= link.LeastLoan) {
 		h.outgoing.lend(&t, t.count*h.copyBytes)
 	} else {
 		t.bytes = job.space(t.count * h.copyBytes)

@@ -256,6 +256,14 @@ func (s *sockets) Send(id link.ConnID, frames [][]byte) {
 	}
 }
 
+func (s *sockets) SendSplit(id link.ConnID, heads, tails [][]byte) {
+	frames := make([][]byte, len(heads))
+	for i, head := range heads {
+		frames[i] = slices.Concat(head, tails[i])
+	}
+	s.Send(id, frames)
+}
+
 func (s *sockets) Gaps(id link.ConnID) int {
 	if e := s.ends[id]; e != nil && e.pipe != nil {
 		return e.pipe.gaps

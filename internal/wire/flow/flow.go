@@ -67,10 +67,17 @@ func (f *Feed) PumpWith(log *blocks.Array, sums []uint32, upTo int) (congested b
 		}
 		var outputs []byte
 		outputs, f.next.Count = log.Run(f.next.From, count)
-		if sums == nil {
+		var ownSums []uint32
+		if sums != nil {
+			ownSums = sums[f.next.From+1:][:f.next.Count]
+		}
+		switch {
+		case len(outputs) >= link.LeastLoan:
+			wire.LendData(f.Link, &f.next, ownSums, outputs, log.Lend(f.next.From))
+		case sums == nil:
 			wire.SendData(f.Link, &f.next, outputs)
-		} else {
-			wire.SendDataWithSums(f.Link, &f.next, sums[f.next.From+1:][:f.next.Count], outputs)
+		default:
+			wire.SendDataWithSums(f.Link, &f.next, ownSums, outputs)
 		}
 		if bulk {
 			f.Link.SentBulk()
