@@ -53,6 +53,15 @@ func (s *Session) HeldUp(by time.Duration) bool {
 	return s.queueing.latest > by && s.table.network.QueueWait(s.conn) > by
 }
 
+// QueueingOnTheWay is [Session.Queueing] without the wait for a busy reader, on a link whose packets are many enough to keep
+// the kernel's average fresh. It includes that wait if it is under some time in all, or the transport cannot tell.
+func (s *Session) QueueingOnTheWay(over time.Duration) time.Duration {
+	if s.Queueing() <= over {
+		return s.Queueing()
+	}
+	return min(s.Queueing(), cmp.Or(2*s.table.network.QueueWait(s.conn), maxRoundTrip))
+}
+
 // NetworkWait is how long the latest round trip waited in the network's queues, if that was over some time. It is otherwise 0.
 func (s *Session) NetworkWait(over time.Duration) time.Duration {
 	if s.Queueing() <= over {

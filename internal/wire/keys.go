@@ -23,9 +23,9 @@ const (
 	smallOutput = 128
 )
 
-// CopiesLog reports whether a stage's copies and chunks have its outputs. They do unless those outweigh the state.
+// CopiesLog reports whether a stage's copies and chunks have its outputs. They do unless those would add over half to the state.
 func CopiesLog(spec model.Spec, stage int) bool {
-	return stage == spec.Stages-1 || spec.OutBytes(stage) <= max(spec.StateBytes, smallOutput)
+	return stage == spec.Stages-1 || spec.OutBytes(stage) <= max(spec.StateBytes/2, smallOutput)
 }
 
 // LogBytes is what a copy or a chunk has of one position's output: all of it, or the log's checksum up to there.

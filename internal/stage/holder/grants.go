@@ -56,6 +56,9 @@ func (h *Holder) mayCopy(s *link.Session) bool {
 // timeTrip tells the rate of a link's latest round trip. One rate serves both ways, so the end with more to lose counts.
 func (h *Holder) timeTrip(s *link.Session, peerExposed time.Duration, now clock.Time) {
 	trip := pace.Trip{Quickest: s.Quickest(), Queueing: s.Queueing(), Exposed: max(peerExposed, h.reports.exposed)}
+	if h.config.Overlaps { // its calls go on while it is busy with copies, and the window keeps those few
+		trip.Queueing = s.QueueingOnTheWay(pace.Span(0))
+	}
 	trip.Crowded = h.cpu.samples[0].Waited > crowdedShare
 	h.scheduler.CopyRate().Observe(trip, now)
 }

@@ -8,7 +8,7 @@ import (
 	"fernhollow.example/baton/internal/wire"
 )
 
-// This file is for a stage whose outputs outweigh its state. It keeps only the end of each log.
+// This file is for a stage whose outputs are large beside its state: see wire.CopiesLog. It keeps only the end of each log.
 //
 // A log is there for the next stage's replacement. If that stage has a standby, the replacement needs
 // nothing below the standby's length, which comes here in a wire.Secured. So the log forgets those
@@ -54,11 +54,16 @@ func (h *Holder) tellSecured(b *binding, length int) {
 		return
 	}
 	send := h.coder.Send
-	if gain := length - b.toldSecured; gain > 0 && time.Duration(gain)*h.costs.Bulk < securedSoon {
+	if gain := length - b.toldSecured; gain > 0 && h.timeFor(gain) < securedSoon {
 		send = h.coder.SendLater
 	}
 	b.toldSecured = length
 	send(b.in.Link, &wire.Secured{Pair: b.in.Pair, Length: length})
+}
+
+// timeFor is how long an heir would take to compute some positions. However few they are, that is a call.
+func (h *Holder) timeFor(positions int) time.Duration {
+	return max(time.Duration(positions)*h.costs.Bulk, h.config.WarmUpCall)
 }
 
 // standbyLength is the most positions that a copy of the binding has confirmed.

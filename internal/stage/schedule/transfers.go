@@ -22,19 +22,30 @@ const (
 	pieceTime = 10 * time.Millisecond
 	// An export has what the rate allows in exportCalls calls of the engine. Its link takes no other meanwhile.
 	exportCalls = 4
+	// See leastLag. copyMessageTime is about what both ends spend on the smallest copy, outside their engines.
+	tokenCopyShare, copyMessageTime = 8, 20 * time.Microsecond
 	// unknownTransfer stands for the time of a kind of transfer that has never been made. It fills a job.
 	unknownTransfer = time.Hour
 )
 
 // Exports wait in queues by rank, and the highest goes first. An export's mark is its rank. A copy ranks
 // by how far it is behind, since that is how long its stream would wait if this holder died now.
+// Those of streams go before those of prompts, whose clients expect to wait.
 const (
 	notQueued uint8 = iota
 	saveRank
-	copyRank                        // plus the bits of the number of positions
-	handoverRank = copyRank + 32    // the last piece before a handover
-	awaitedRank  = handoverRank + 1 // a stream waits for it, so it is not paced
+	copyRank                                   // plus the bits of the number of positions
+	streamRank   = copyRank + behindBits + 1   // likewise
+	handoverRank = streamRank + behindBits + 1 // the last piece before a handover
+	awaitedRank  = handoverRank + 1            // a stream waits for it, so it is not paced
 )
+
+// behindBits is the most that the positions add to a rank.
+const behindBits = 24
+
+func rankOfCopy(base uint8, behind int) uint8 {
+	return base + uint8(min(bits.Len(uint(behind)), behindBits))
+}
 
 // grant is a link whose window has waited to be opened since some time.
 type grant struct {
@@ -118,6 +129,9 @@ func (s *scheduler) QueueExport(e holder.Export) {
 	}
 	if s.overlaps { // a lag saves only the engine's time for exports
 		v.Lag = min(v.Lag, piece)
+		if v.PromptLeft <= 0 {
+			v.Lag = min(v.Lag, s.leastLag())
+		}
 	}
 	if v.CatchUp { // so that what is left for the handover fits one export
 		v.Lag = min(v.Lag, piece/2)
@@ -131,18 +145,29 @@ func (s *scheduler) QueueExport(e holder.Export) {
 	case v.CatchUp && v.Behind <= piece:
 		s.queueExport(e, handoverRank)
 	default:
-		rank := copyRank + uint8(bits.Len32(uint32(v.Behind)))
+		rank := rankOfCopy(copyRank, v.Behind)
+		if v.PromptLeft <= 0 && !v.Second {
+			rank = rankOfCopy(streamRank, v.Behind)
+		}
 		if v.Second && s.backlog.positions > 0 && s.backlog.exposed > pace.MuchExposed {
 			// A loss would not cost what a second copy lacks, and a prompt whose copy waits for it would run on.
-			rank = min(rank, copyRank+uint8(bits.Len32(uint32(wire.SecuredEvery/max(s.sizes.bulk, 1)))))
+			rank = min(rank, rankOfCopy(copyRank, int(wire.SecuredEvery/max(s.sizes.bulk, 1))))
 		}
 		// A frame costs far more than the few positions of one copy, so all that share a link go
 		// together, and then come due together.
-		if *e.Mark() == notQueued && v.CaughtUp && v.PromptLeft <= 0 && v.Behind <= v.Lag+1 {
+		allDue := s.overlaps && v.Lag == 0
+		if *e.Mark() == notQueued && v.CaughtUp && v.PromptLeft <= 0 && v.Behind <= v.Lag+1 && !allDue {
 			s.holder.EachCopy(v.Link, v.Lag/4, func(other holder.Export) { s.queueExport(other, rank) })
 		}
 		s.queueExport(e, rank)
 	}
+}
+
+// leastLag is the fewest tokens that the standbys of streams can lag by, if their exports get one part in tokenCopyShare of
+// the time. At 0 an heir goes on at once. If it lacks even one position, the stream first waits for a call.
+func (s *scheduler) leastLag() int {
+	round := time.Duration(s.holder.Live()) * (s.export.call() + copyMessageTime)
+	return int(tokenCopyShare * round / max(s.run.call(), 1))
 }
 
 // queueExport queues an export, or moves it up. The entry that it leaves behind no longer matches its mark.

@@ -276,7 +276,7 @@ func (s *sockets) QueueWait(id link.ConnID) time.Duration {
 	if e == nil || e.pipe == nil {
 		return 0
 	}
-	wait := 2 * lagBetween(s.process, e.other.sockets.process)
+	wait := time.Microsecond + 2*lagBetween(s.process, e.other.sockets.process)
 	if flow := e.other.pipe.flow; flow != nil {
 		wait += flow.queueWait + e.pipe.flow.queueWait // acknowledgements wait on their way back
 	}
