@@ -17,7 +17,10 @@ const (
 )
 
 // cable is what a table's bursts have shown.
-type cable struct{ thinUntil clock.Time }
+type cable struct {
+	thinUntil clock.Time
+	queued    bool // see Session.MetQueues
+}
 
 // burst times a session's acknowledgements while it has much to send.
 type burst struct {

@@ -69,13 +69,21 @@ func (s *Session) Room() int {
 	return s.window() / 2
 }
 
+// MetQueues reports whether the network has ever held up a packet of this session's table. Until then a sender that
+// has a window of its own, as copies do, needs no [Session.Room]. So a fast network never pays for their flights.
+func (s *Session) MetQueues() bool { return s.table.cable.queued }
+
 // SentBulk must follow each message that had [Session.Room].
 func (s *Session) SentBulk() {
-	if s.provedFast() || !s.out.open() {
+	if s.provedFast() || s.closed {
 		return
 	}
-	if s.out.bytes >= s.window() && len(s.out.frames) > 0 {
-		s.flight.last, s.flight.first = s.out.last()+1, 0
+	last := s.out.last()
+	if s.out.open() { // a loan has closed its frame
+		last++
+	}
+	if s.out.bytes >= s.window() && last > s.out.acked+1 {
+		s.flight.last, s.flight.first = last, 0
 		s.flight.carried += s.window()
 	}
 	if s.out.used-s.out.start >= s.window()/2 {
@@ -97,7 +105,8 @@ func (s *Session) noteFlown(after uint64, now clock.Time) {
 
 // noteLanded follows an acknowledgement, which the peer sent at some time by its clock.
 func (s *Session) noteLanded(at, now clock.Time) {
-	f := &s.flight
+	f, c := &s.flight, &s.table.cable
+	c.queued = c.queued || s.NetworkWait(flightWait/2) > flightWait/2
 	if f.first == 0 || s.out.acked < f.first {
 		return
 	}

@@ -18,7 +18,7 @@ type Gatherer interface {
 
 // Lend is [Session.Send] for a body that the session may keep until the peer has it. It returns the loan then, or when it ends.
 func (s *Session) Lend(head, body []byte, loan Loan) {
-	if s.closed || len(body) < LeastLoan || !s.provedFast() || s.table.gatherer == nil { // flights cut frames by their own size
+	if s.closed || len(body) < LeastLoan || s.table.gatherer == nil {
 		s.Send(head, body)
 		loan.Return()
 		return

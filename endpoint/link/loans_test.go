@@ -23,13 +23,12 @@ func (l *spoilingLoan) Return() {
 	clear(l.bytes)
 }
 
-// lendOnAFastPath leaves a message on loan, between two that are copied.
-func lendOnAFastPath(t *testing.T) (a, b *side, s *Session, loan *spoilingLoan, want []string) {
+// lendBetweenTwo leaves a message on loan, between two that are copied.
+func lendBetweenTwo(t *testing.T) (a, b *side, s *Session, loan *spoilingLoan, want []string) {
 	t.Helper()
 	a, b = newSide("a", 1), newSide("b", 2)
 	s = a.Dial(b.self, false, began)
 	exchange(a, b, began, nil)
-	s.flight.carried = BulkWindow
 	body := strings.Repeat("x", ackBytes)
 	loan = &spoilingLoan{bytes: []byte(body)}
 	s.Send([]byte("before"), nil)
@@ -42,7 +41,7 @@ func lendOnAFastPath(t *testing.T) (a, b *side, s *Session, loan *spoilingLoan, 
 }
 
 func TestALentMessageIsSentAgainAndThenReturned(t *testing.T) {
-	a, b, _, loan, want := lendOnAFastPath(t)
+	a, b, _, loan, want := lendBetweenTwo(t)
 	a.unsent = nil
 	a.Broken(a.conn, began)
 	for now := began; now < began+5*sweepEvery; now += sweepEvery {
@@ -54,7 +53,7 @@ func TestALentMessageIsSentAgainAndThenReturned(t *testing.T) {
 }
 
 func TestASessionThatEndsReturnsItsLoans(t *testing.T) {
-	a, _, s, loan, _ := lendOnAFastPath(t)
+	a, _, s, loan, _ := lendBetweenTwo(t)
 	if a.end(s, Exited, began); loan.returns != 1 {
 		t.Errorf("the loan was returned %d times", loan.returns)
 	}

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -12,7 +13,7 @@ import (
 
 // This file sends what has been exported for a standby. An export gets the engine only between two calls, so it
 // may have to be large. A link should get little at a time, so the export goes out in pieces, beside the next calls.
-// Like a prompt's outputs, pieces wait for link.Session.Room, so that they cannot fill a thin cable ahead of heartbeats.
+// Where the network has queues, they go in flights as a prompt's outputs do, or they would fill a thin cable ahead of heartbeats.
 
 // A fast rate gets larger pieces, one in each pieceInterval. Beyond cachedBytes they would leave the processor's cache between two copies.
 const (
@@ -113,11 +114,20 @@ func (h *Holder) finishCopy(t *transfer, now clock.Time) {
 // left is the positions of an export that have yet to be sent.
 func (t *transfer) left() int { return t.start + t.count - t.feed.Next() }
 
-func (t *transfer) hasRoom() bool { return !t.feed.closed && t.feed.Link.Room() > 0 }
+// room is the most bytes that an export's next message should have. At 0 it waits.
+func (t *transfer) room() int {
+	switch {
+	case t.feed.closed:
+		return 0
+	case t.feed.Link.MetQueues():
+		return t.feed.Link.Room()
+	}
+	return math.MaxInt
+}
 
 // sendUpTo sends an export's positions below some end, as far as its link has room.
 func (h *Holder) sendUpTo(t *transfer, end int, now clock.Time) {
-	for t.feed.Next() < end && t.hasRoom() {
+	for t.feed.Next() < end && t.room() > 0 {
 		h.sendPiece(t, end-t.feed.Next(), now)
 	}
 }
@@ -125,7 +135,7 @@ func (h *Holder) sendUpTo(t *transfer, end int, now clock.Time) {
 // sendPiece sends up to some positions, and returns their bytes.
 func (h *Holder) sendPiece(t *transfer, most int, now clock.Time) int {
 	b, f := t.from, t.feed
-	count := min(t.left(), most, h.PieceSize(), (f.Link.Room()-1)/h.copyBytes+1)
+	count := min(t.left(), most, h.PieceSize(), (t.room()-1)/h.copyBytes+1)
 	buffer, payload, last := t.lent, t.bytes, count == t.left()
 	if count < t.count {
 		buffer, payload = newExportBuffer(count * h.copyBytes)
@@ -134,7 +144,9 @@ func (h *Holder) sendPiece(t *transfer, most int, now clock.Time) int {
 		buffer.users++
 	}
 	h.sendCopy(b, f, count, payload, buffer, t.all && last)
-	f.Link.SentBulk()
+	if f.Link.MetQueues() {
+		f.Link.SentBulk()
+	}
 	f.exporting, b.copiedAt = !last, now
 	h.pump(b)
 	return len(payload)
@@ -147,7 +159,7 @@ func (h *Holder) isSending(s *link.Session) bool {
 
 // nextPiece returns the index of an export whose link can take a piece, or -1.
 func (h *Holder) nextPiece() int {
-	return slices.IndexFunc(h.outgoing.exports, func(t unsent) bool { return t.hasRoom() && h.mayCopy(t.feed.Link) })
+	return slices.IndexFunc(h.outgoing.exports, func(t unsent) bool { return t.room() > 0 && h.mayCopy(t.feed.Link) })
 }
 
 // HasPiece reports whether SendPiece would send one.

@@ -146,7 +146,7 @@ func (s *scheduler) QueueExport(e holder.Export) {
 		s.queueExport(e, handoverRank)
 	default:
 		rank := rankOfCopy(copyRank, v.Behind)
-		if v.PromptLeft <= 0 && !v.Second {
+		if v.PromptLeft <= 0 {
 			rank = rankOfCopy(streamRank, v.Behind)
 		}
 		if v.Second && s.backlog.positions > 0 && s.backlog.exposed > pace.MuchExposed {

@@ -35,16 +35,23 @@ func (s *script) timeOthersCalls() (longest *time.Duration) {
 }
 
 // stickInTurn has a call of 4 s at the second stage of some streams, and then more trouble for one of them.
-func stickInTurn(t *testing.T, standby placement.Standby, then func(*script, *client)) {
+// It is a call of steps. Streams in an export that sticks keep no copy to go back to, which is sticking-holders-add-up.
+func stickInTurn(t *testing.T, seed uint64, standby placement.Standby, then func(*script, *client)) {
 	t.Helper()
-	s := newScript(t, replicas(2), wideActivations, func(s *setup) { s.standby = standby })
+	s := newSeededScript(t, seed, replicas(2), wideActivations, func(s *setup) { s.standby = standby })
 	longest := s.timeOthersCalls()
 	for i := range 8 {
 		s.request(20+10*i, 100)
 	}
 	c := s.clients[7]
 	s.awaitTokens(c, 5)
-	s.at(c, 1).engine.stuckFor = 4 * time.Second
+	sticks, watch := s.at(c, 1), s.watch
+	s.watch = func(p *process, e *record.Event) {
+		if p == sticks && e.Kind == record.Stepped {
+			p.engine.stuckFor, sticks = 4*time.Second, nil
+		}
+		watch(p, e)
+	}
 	then(s, c)
 	s.awaitClients()
 	measured(t, "a stream waited %v for calls that it was not in", *longest)
@@ -52,7 +59,7 @@ func stickInTurn(t *testing.T, standby placement.Standby, then func(*script, *cl
 }
 
 func TestEnginesThatStickInTurnShareAStreamsPatience(t *testing.T) {
-	stickInTurn(t, placement.Never, func(s *script, c *client) {
+	stickInTurn(t, 1, placement.Never, func(s *script, c *client) {
 		s.runFor(2800 * time.Millisecond)
 		s.at(c, 2).engine.stuckFor = 10 * time.Second
 	})
@@ -60,13 +67,15 @@ func TestEnginesThatStickInTurnShareAStreamsPatience(t *testing.T) {
 
 // The first stage has forgotten the outputs that the lost standbys had.
 func TestAStreamGoesBackIfItsRebuildsSourceSticks(t *testing.T) {
-	stickInTurn(t, placement.Always, func(s *script, c *client) {
-		s.crash(s.spareOf(c, 1), betweenTurns, false, false)
-		s.startStage(2, 1, "", false)
-		s.runFor(800 * time.Millisecond)
-		s.at(c, 0).engine.stuckFor = 10 * time.Second
-		s.sendTo(s.at(c, 0))
-	})
+	for seed := range uint64(8) {
+		stickInTurn(t, seed, placement.Always, func(s *script, c *client) {
+			s.crash(s.spareOf(c, 1), betweenTurns, false, false)
+			s.startStage(2, 1, "", false)
+			s.runFor(800 * time.Millisecond)
+			s.at(c, 0).engine.stuckFor = 10 * time.Second
+			s.sendTo(s.at(c, 0))
+		})
+	}
 }
 
 func TestAHandoverDoesNotWaitForAStuckExport(t *testing.T) {
