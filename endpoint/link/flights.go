@@ -29,13 +29,14 @@ type flight struct {
 	window int
 	last   uint64 // its last frame
 	// If several of its frames left at once, then first is the first of those, and they have so many bytes after it.
-	first     uint64
-	bytes     int
-	sentAt    clock.Time
-	firstAt   clock.Time // when the peer had the first, by its clock
-	carried   int        // in flights, since one was last slow
-	thinUntil clock.Time
-	spread    int // how many flights in a row have been
+	first       uint64
+	bytes       int
+	sentAt      clock.Time
+	firstAt     clock.Time // when the peer had the first, by its clock
+	carried     int        // in flights, since one was last slow
+	carriedFrom clock.Time
+	thinUntil   clock.Time
+	spread      int // how many flights in a row have been
 }
 
 func (s *Session) window() int {
@@ -84,11 +85,21 @@ func (s *Session) SentBulk() {
 	}
 	if s.out.bytes >= s.window() && last > s.out.acked+1 {
 		s.flight.last, s.flight.first = last, 0
-		s.flight.carried += s.window()
+		s.countFlight()
 	}
 	if s.out.used-s.out.start >= s.window()/2 {
 		s.out.closeFrame()
 	}
+}
+
+// countFlight adds a flight to the proof that a path is fast. A shaped cable lets separate bursts through at any speed,
+// so where there are queues the whole proof must come within thinWindow.
+func (s *Session) countFlight() {
+	f := &s.flight
+	if f.carried == 0 || s.MetQueues() && s.table.now-f.carriedFrom > thinWindow {
+		f.carried, f.carriedFrom = 0, s.table.now
+	}
+	f.carried += s.window()
 }
 
 // noteFlown follows the sending of the frames after some number.

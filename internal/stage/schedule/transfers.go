@@ -30,7 +30,7 @@ const (
 
 // Exports wait in queues by rank, and the highest goes first. An export's mark is its rank. A copy ranks
 // by how far it is behind, since that is how long its stream would wait if this holder died now.
-// Those of streams go before those of prompts, whose clients expect to wait.
+// Beside an engine's calls, prompts can fill the link, so the copies of streams go first.
 const (
 	notQueued uint8 = iota
 	saveRank
@@ -146,7 +146,7 @@ func (s *scheduler) QueueExport(e holder.Export) {
 		s.queueExport(e, handoverRank)
 	default:
 		rank := rankOfCopy(copyRank, v.Behind)
-		if v.PromptLeft <= 0 {
+		if s.overlaps && v.PromptLeft <= 0 {
 			rank = rankOfCopy(streamRank, v.Behind)
 		}
 		if v.Second && s.backlog.positions > 0 && s.backlog.exposed > pace.MuchExposed {
