@@ -256,6 +256,14 @@ func (s *sockets) Send(id link.ConnID, frames [][]byte) {
 	}
 }
 
+func (s *sockets) SendSplit(id link.ConnID, heads, tails [][]byte) {
+	frames := make([][]byte, len(heads))
+	for i, head := range heads {
+		frames[i] = slices.Concat(head, tails[i])
+	}
+	s.Send(id, frames)
+}
+
 func (s *sockets) Gaps(id link.ConnID) int {
 	if e := s.ends[id]; e != nil && e.pipe != nil {
 		return e.pipe.gaps
@@ -268,7 +276,7 @@ func (s *sockets) QueueWait(id link.ConnID) time.Duration {
 	if e == nil || e.pipe == nil {
 		return 0
 	}
-	wait := 2 * lagBetween(s.process, e.other.sockets.process)
+	wait := time.Microsecond + 2*lagBetween(s.process, e.other.sockets.process)
 	if flow := e.other.pipe.flow; flow != nil {
 		wait += flow.queueWait + e.pipe.flow.queueWait // acknowledgements wait on their way back
 	}
