@@ -20,9 +20,28 @@ In a lasting overload a queue serves no more, and adds its whole wait to every r
 | Queue whatever the line's pace says will fit in time | The queue stands for the whole overload, and accepted requests pay for it |
 | Queue only while the gateway has refused fewer than three lately | One burst that is slightly too large ends the queue. Its impatient clients then keep the count up |
 | Serve the newest first | Accepted requests wait little, but every refusal comes late |
-| **Close a key's line once it has been refused for longer than the wait** | The first seconds of an overload are refused late. A closed loop that is too large for the fleet stays refused at once, until it pauses |
+| **Close a key's line once it has had over 32 refusals, for longer than the wait** | The first seconds of an overload are refused late. A closed loop that is too large for the fleet stays refused at once, until it pauses |
 
 The default is 2.5 s and not 3, because the manual tells a resuming client to take 2.5 s of silence for a lost gateway.
+
+## What it costs
+
+`overload.json`, cut to 65 s with no fault, ran once each way, side by side on eight cores each. Cells are the slowest 1% of first tokens, and then of extra waits, in ms.
+
+| Phase | No queue | Queue |
+| --- | --- | --- |
+| 0.8 of capacity | 1,988; 20 | 2,282; 23 |
+| The first 10 s at twice capacity | 2,587; 20 | 4,706; 23 |
+| The next 15 s | 1,464; 22 | 1,273; 21 |
+| Ten times capacity | 1,648; 26 | 1,693; 20 |
+
+So running streams pay nothing, and new ones pay only until the line closes. Both runs completed as many requests, 1,634 and 1,635.
+
+## What failed
+
+- **Refusing at once if admission's estimate was longer than the wait.** guidellm then got 768 refusals, and only 4 requests ever waited. The estimate grows with each refusal, and the client sends another at once.
+- **Closing a line by time alone.** Fifteen of guidellm's 16 clients got in. The last timed out a few times, which closed the line, and then made some 560 refusals by itself. Hence the count.
+- **Letting each of `n` choices wait.** A model tester found that the admitted ones ran to their ends meanwhile, and were billed though the request then got 429. Choices now never wait.
 
 ## Through a proxy
 

@@ -12,23 +12,28 @@ import (
 	"fernhollow.example/baton/internal/operate/status"
 )
 
+// post returns the status of a request for a completion.
+func post(t *testing.T, url, body string) int {
+	t.Helper()
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/v1/completions", strings.NewReader(body))
+	request.Header.Set("Content-Type", "application/json")
+	reply, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Error(err)
+		return 0
+	}
+	defer reply.Body.Close()
+	return reply.StatusCode
+}
+
 // burst sends requests all at once, as a client that never retries would, and expects every one to complete.
 func burst(t *testing.T, url string, count int) {
 	t.Helper()
 	var all sync.WaitGroup
 	for i := range count {
 		all.Go(func() {
-			body := fmt.Sprintf(`{"model": "fake", "prompt": "burst %d", "max_tokens": 10}`, i)
-			request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/v1/completions", strings.NewReader(body))
-			request.Header.Set("Content-Type", "application/json")
-			reply, err := http.DefaultClient.Do(request)
-			if err != nil {
-				t.Error(err)
-				return
-			}
-			defer reply.Body.Close()
-			if reply.StatusCode != http.StatusOK {
-				t.Errorf("request %d to %s got %s", i, url, reply.Status)
+			if code := post(t, url, fmt.Sprintf(`{"model": "fake", "prompt": "burst %d", "max_tokens": 10}`, i)); code != http.StatusOK {
+				t.Errorf("request %d to %s got %d", i, url, code)
 			}
 		})
 	}
@@ -87,5 +92,19 @@ func TestEachStageHasItsOwnNeed(t *testing.T) {
 	})
 	if _, metrics := get(t, r.cluster.URLs()[0]+"/metrics", ""); strings.Count(metrics, "\nbaton_gateway_holders_needed{stage=") != stages {
 		t.Errorf("want a need for each stage:\n%s", metrics)
+	}
+}
+
+// If one choice waited for room, the others would run to their ends and be billed, though the request may then be refused.
+func TestSeveralChoicesDoNotWaitForRoom(t *testing.T) {
+	r := newRig(t, shape{replicas: 1, gatewayFlags: []string{"--max-generations=1", "--queue-time=1m"}})
+	url := r.cluster.URLs()[0]
+	running := open(t, newClient(t, []string{url}, expectations{}), "fills it", endless)
+	defer running.Close()
+	if code := post(t, url, `{"model": "fake", "prompt": "hi", "n": 2}`); code != http.StatusTooManyRequests {
+		t.Errorf("got %d, want 429", code)
+	}
+	if _, metrics := get(t, url+"/metrics", ""); !strings.Contains(metrics, "\nbaton_gateway_queued_total 0\n") {
+		t.Errorf("a choice has waited:\n%s", metrics)
 	}
 }

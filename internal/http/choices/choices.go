@@ -16,6 +16,7 @@ import (
 
 	"fernhollow.example/baton/internal/base/ticket"
 	"fernhollow.example/baton/internal/http/jsonobject"
+	"fernhollow.example/baton/internal/http/resume"
 )
 
 // Most is the largest n.
@@ -128,6 +129,8 @@ func (q *Request) split(ctx context.Context, r *http.Request, hold func(int) err
 		for _, name := range []string{ticket.Header, "Content-Encoding", "Accept-Encoding", "Expect", "Connection"} {
 			request.Header.Del(name)
 		}
+		// While one waited for room the others would run, and be billed though it is then refused.
+		request.Header.Set(resume.NoQueueHeader, "1")
 		requests = append(requests, request)
 	}
 	q.members = nil
