@@ -63,6 +63,8 @@ const (
 	Ended
 	// Told: the owner heard that Binding, of Stage, has Count positions of a long prompt or rebuild. Older records lack it.
 	Told
+	// Followed: the owner learned the history up to the length Count from the transcript of an earlier generation.
+	Followed
 )
 
 // Events of a holder. All have Generation, Stage and Binding. Most cover Count positions from From.

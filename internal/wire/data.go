@@ -3,7 +3,6 @@ package wire
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/base/codec"
@@ -106,6 +105,7 @@ type Unsubscribe struct{ Pair }
 func (*Unsubscribe) kind() uint8 { return kindUnsubscribe }
 
 // Data carries positions of a log. Its payload is their outputs, and from the last stage then the last one's note.
+// A token that the owner may lack comes last in its message, if the request has notes.
 // If [SumsTokens] holds, the log's checksum at each position comes first.
 type Data struct {
 	Pair
@@ -226,16 +226,20 @@ func (m *Chunk) fields(c *codec.Codec) {
 
 // Remnant carries the results of an ended stream from a draining holder to its heir, which keeps them For a while.
 // Its payload is the checksums of Length inputs, those of as many outputs, the outputs from First on, and any notes.
+// If the stream came to rest, the payload is a [Transcript], and only Stage, Binding, Tag, For and the flags are set.
 type Remnant struct {
 	Stage               int
 	Binding, Generation uint64
 	Earlier             uint64     // as in the [Bind] that made it
 	AcceptedAt          clock.Time // likewise
 	Tag                 Tag
-	Seen, Stop          Mark
+	Seen                Mark
 	Prompt, Length      int
 	First               int
-	For, FirmFor        time.Duration // after FirmFor, they may leave the memory
+	TokensFrom int // the first position whose token and note the last stage has
+	NoteBytes int // as in [Bind]
+	For time.Duration
+	AtRest bool
 	Cut, Replaced       bool          // its stream was, or else its binding
 	Deposit             bool          // it goes by way of an owner, since there is no heir yet
 	InNotes             NoteLog       // see KeepsNotes
@@ -251,13 +255,13 @@ func (m *Remnant) fields(c *codec.Codec) {
 	c.Duration(&m.AcceptedAt)
 	m.Tag.fields(c)
 	m.Seen.fields(c)
-	m.Stop.fields(c)
 	c.Count(&m.Prompt)
 	c.Count(&m.Length)
 	c.Count(&m.First)
 	c.Span(&m.For)
-	c.Span(&m.FirmFor)
-	c.Flags(&m.Cut, &m.Replaced, &m.Deposit)
+	c.Count(&m.TokensFrom)
+	c.Count(&m.NoteBytes)
+	c.Flags(&m.Cut, &m.Replaced, &m.Deposit, &m.AtRest)
 	m.Makers.fields(c)
 	m.InNotes.fields(c)
 }
@@ -272,14 +276,11 @@ const (
 // Size is about what it takes with its payload.
 func (m *Remnant) Size(payload []byte) int { return len(payload) + int(m.InNotes.Bytes()) }
 
-// Serves reports whether it could spare a step to a stream whose client had some tokens, and which has passed some positions.
-func (m *Remnant) Serves(seen, passed int) bool {
-	spent := m.Replaced && m.Length < m.Prompt+seen
-	return m.Seen.Length <= seen && m.Length > passed && !spent
+// Serves reports whether it could spare a step to a stream that has a history of some length, and has passed some positions.
+func (m *Remnant) Serves(known, passed int) bool {
+	spent := m.Replaced && m.Length < known
+	return m.Length > passed && !spent
 }
-
-// Pack returns what [Coder.Decode] reads, for a message that is to be stored.
-func (c *Coder) Pack(m Message, payload []byte) []byte { return slices.Concat(c.encode(m), payload) }
 
 // Inherited answers a [Remnant].
 type Inherited struct {

@@ -6,7 +6,7 @@ import "fernhollow.example/baton/internal/base/codec"
 // have passed every later stage.
 type Flushed struct {
 	Ref
-	// Linger means that the client can resume, as it will if it has missed the tokens that came of them.
+	// Linger means that the client can resume, and that no stage which stays has the tokens that came of them.
 	Linger bool
 }
 

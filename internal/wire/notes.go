@@ -57,13 +57,11 @@ func (l NoteLog) Bytes() (bytes int64) {
 	return bytes
 }
 
-// Notes carries a part of a [NoteLog], from an owner to a current binding or back.
+// Notes carries a part of a [NoteLog] from an owner to a current binding. They come back in a [Transcript].
 type Notes struct {
 	Ref
 	From  int
 	Notes NoteLog
-	// More means that the binding will send those that follow. The resume waits for them.
-	More bool
 }
 
 func (*Notes) kind() uint8 { return kindNotes }
@@ -71,7 +69,6 @@ func (m *Notes) fields(c *codec.Codec) {
 	m.Ref.fields(c)
 	c.Count(&m.From)
 	m.Notes.fields(c)
-	c.Bool(&m.More)
 }
 
 // RoomForNotes is how many notes of at most some size the next [Notes] on a link should have. At 0 it should wait.

@@ -91,7 +91,8 @@ func (m *Locate) fields(c *codec.Codec) {
 type Question struct {
 	Generation, Earlier uint64
 	Tag                 Tag
-	Seen                int
+	Seen                Mark
+	Known               int // tokens beyond it are sent in a [Transcribed]
 	AcceptedAt          clock.Time
 	// Rank orders resumes that seek at once. The holder takes no later Question or Bind of a lower one.
 	Rank uint64
@@ -101,7 +102,8 @@ func (m *Question) fields(c *codec.Codec) {
 	c.Uint64(&m.Generation)
 	c.Uint64(&m.Earlier)
 	m.Tag.fields(c)
-	c.Count(&m.Seen)
+	m.Seen.fields(c)
+	c.Count(&m.Known)
 	c.Duration(&m.AcceptedAt)
 	c.Uint64(&m.Rank)
 }
@@ -117,8 +119,9 @@ type Bind struct {
 	Sampling model.Sampling
 	// Prompt is the prompt's length, and Known that of the history that the generation began with.
 	Prompt, Known int
-	// Resumes means that the stream is not its completion's first. Seen is then the output tokens that the client brought,
-	// and AcceptedAt is when, by the owner's clock. Unlike Known, they stay the same when the owner launches it again.
+	// Seen is how many output tokens the client brought, with the checksum of the history up to there. Resumes means that
+	// the stream is not its completion's first, and AcceptedAt is then when it came, by the owner's clock.
+	// Unlike Known, these stay the same when the owner launches it again.
 	Resumes    bool
 	Seen       Mark
 	AcceptedAt clock.Time
@@ -189,8 +192,8 @@ func (m *Bind) fields(c *codec.Codec) {
 	if notes {
 		c.Count(&m.NoteBytes)
 	}
+	m.Seen.fields(c)
 	if m.Resumes {
-		m.Seen.fields(c)
 		c.Duration(&m.AcceptedAt)
 		c.Uint64(&m.Rank)
 	}
@@ -260,15 +263,14 @@ type Unbind struct {
 	Finished bool
 	// Preempted says that the generation will return for what Keys name, so its save is worth waiting for.
 	Preempted bool
-	// HeldUp says that a gateway's trouble may delay the resume: the owner was cut off, or the stream goes through
-	// another, which may be frozen. Results then never make way for other work.
-	HeldUp bool
 	// Replaced says that the generation goes on elsewhere. Its heir may leave before it has rebuilt these results.
 	Replaced bool
 	// Delivered is how many positions have passed every stage, so that no resume needs their outputs.
 	Delivered int
-	// Stop, unless it is zero, is a history within which the answer has a stop string or the like. A resume ends there.
-	Stop Mark
+	// AtRest says that no result of the generation is between two stages. Of all its results, only Transcript then stays.
+	// That is nil for a copy.
+	AtRest     bool
+	Transcript *Transcript
 	// Keys name the history's chunks, for the holder to store until the conversation's next turn.
 	Keys []Key
 	// Route is for the first stage, which tells every owner where the turn is. See [Kept].
@@ -278,9 +280,15 @@ type Unbind struct {
 func (*Unbind) kind() uint8 { return kindUnbind }
 func (m *Unbind) fields(c *codec.Codec) {
 	m.Ref.fields(c)
-	c.Flags(&m.Linger, &m.HandedOff, &m.Finished, &m.Preempted, &m.HeldUp, &m.Replaced)
+	transcribed := m.Transcript != nil
+	c.Flags(&m.Linger, &m.HandedOff, &m.Finished, &m.Preempted, &m.Replaced, &m.AtRest, &transcribed)
 	c.Count(&m.Delivered)
-	m.Stop.fields(c)
+	if transcribed {
+		if m.Transcript == nil {
+			m.Transcript = new(Transcript)
+		}
+		m.Transcript.fields(c)
+	}
 	codec.List(c, &m.Keys, keyFields)
 	codec.List(c, &m.Route, (*codec.Codec).Uint32)
 	codec.List(c, &m.Standbys, (*codec.Codec).Uint32)

@@ -102,6 +102,7 @@ const (
 	kindFindTurn
 	kindFoundTurn
 	kindLend
+	kindTranscribed
 )
 
 var makers = [...]func() Message{
@@ -125,6 +126,7 @@ var makers = [...]func() Message{
 	kindAnswers: maker[Answers], kindPages: maker[Pages],
 	kindClaim: maker[Claim], kindClaimed: maker[Claimed], kindUnclaim: maker[Unclaim],
 	kindFindTurn: maker[FindTurn], kindFoundTurn: maker[FoundTurn], kindLend: maker[Lend],
+	kindTranscribed: maker[Transcribed],
 }
 
 func maker[T any, P interface {

@@ -228,7 +228,7 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 		if m.Earlier == 0 {
 			m.Keys, m.Limit = g.keysToFind(), g.Consumed(stage)
 		}
-		b.copied, slot.current.exported = Copied{Length: g.history.Len(), adopts: m.Earlier != 0}, true
+		b.copied, slot.current.exported = Copied{Length: g.Length(), adopts: m.Earlier != 0}, true
 		b.startCopying(slot.current.peer)
 		if m.Urgent {
 			b.loading = wire.CatchingUp

@@ -167,13 +167,13 @@ func (o *Owner) spareChanged(old *Binding, now clock.Time) {
 	g, stage := old.generation, old.stage
 	replaced := g.Spare(stage) != nil
 	if replaced || old.announcedAt > 0 {
-		g.movedAt, old.announcedAt = g.history.Len(), 0
+		g.movedAt, old.announcedAt = g.Length(), 0
 	}
 	if g.resumable && (replaced || !old.Empty()) {
 		o.announceRoute(g)
 	}
 	if replaced && stage > 0 && !wire.CopiesLog(o.config.Spec, stage-1) {
-		o.topUp(g.slots[stage:stage+1], g.history.Len(), now)
+		o.topUp(g.slots[stage:stage+1], g.Length(), now)
 	}
 }
 

@@ -52,6 +52,19 @@ func (c *custody) remove(matches func(*deposit) bool) {
 	})
 }
 
+// transcripts returns those of a completion.
+func (c *custody) transcripts(tag wire.Tag, now clock.Time) (found []*wire.Transcribed) {
+	if c.tags[tag] == 0 {
+		return nil
+	}
+	for _, d := range c.deposits {
+		if m := new(wire.Transcribed); d.Tag == tag && d.AtRest && now < d.until && m.Unpack(d.payload) == nil {
+			found = append(found, m)
+		}
+	}
+	return found
+}
+
 // passDeposits follows a holder's report.
 func (o *Owner) passDeposits(p *Peer, now clock.Time) {
 	o.custody.remove(func(d *deposit) bool { return now >= d.until })
@@ -64,7 +77,7 @@ func (o *Owner) passDeposits(p *Peer, now clock.Time) {
 			return
 		}
 		d.given = true
-		o.give(d, p, now)
+		o.giveDeposit(d, p, now)
 	}
 }
 
@@ -74,13 +87,13 @@ func (o *Owner) giveDeposits(g *Generation, p *Peer, passed int, now clock.Time)
 		return
 	}
 	for _, d := range o.custody.deposits {
-		if d.Tag == g.tag && d.Stage == p.Stage && d.Generation != g.id && now < d.until && d.Serves(g.seen.Length, passed) {
-			o.give(d, p, now)
+		if d.Tag == g.tag && d.Stage == p.Stage && d.Generation != g.id && now < d.until && !d.AtRest && d.Serves(g.Length(), passed) {
+			o.giveDeposit(d, p, now)
 		}
 	}
 }
 
-func (o *Owner) give(d *deposit, p *Peer, now clock.Time) {
-	d.For, d.FirmFor = d.until-now, 0
+func (o *Owner) giveDeposit(d *deposit, p *Peer, now clock.Time) {
+	d.For = d.until - now
 	o.send(p, &d.Remnant, now, d.payload...)
 }

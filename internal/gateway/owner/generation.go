@@ -56,7 +56,7 @@ type Request struct {
 	NoteBytes int
 	// Resumable means that the client gets cursors, and so can go on at another gateway.
 	Resumable bool
-	// Stops means that the reader would end any stream with the same tokens where it ends this one. See stops.go.
+	// Stops means that the reader would end any stream with the same tokens where it ends this one.
 	Stops bool
 	// Resumed means that the cluster has accepted this work before, so it is not refused for load.
 	Resumed bool
@@ -148,6 +148,9 @@ type Generation struct {
 	sink  Sink
 
 	history    blocks.Array // the log that stage 0 reads
+	unconfirmed int // the tokens at its end that the client has yet to get; see transcripts.go
+	ending ending // likewise
+	rest *rest // nil while it has a client
 	in         flow.Inlet   // from the last stage
 	inSum      uint32
 	tainted    bool // a maker that it has just gained is convicted
@@ -161,26 +164,14 @@ type Generation struct {
 	notes   wire.NoteLog // of an inexact model; see notes.go
 	seeking []bool       // by stage, from a resume until its first token; see seeking.go
 	asking  bool         // see Asking
-	// followed is the tokens that stages have had beyond the history, in an earlier generation. See [Generation.follow].
-	followed    []model.Token
-	comingNotes map[noteKey]string // theirs
-	// preempted means that a holder has asked for that on this route, and preemptedAs is the id that it had until it obeyed.
-	preempted   bool
-	preemptedAs uint64
-	left        leftState
-	born, rival time.Duration // see wire.Bind, and wire.Preempt.For
-	computed    Part          // by its earlier routes; see Computed
-	noteBytes   int           // see Request
-	tier        wire.Tier
+	transcripts []*wire.Transcribed // that its search has found
+	found int // the prompt's cached prefix, once that is known
 
-	// Relayed is as in wire.Unbind.
-	Relayed bool
 	// Plan is for the policy.
 	Plan any
 
 	prompt, expected   int
 	seen               wire.Mark // see wire.Bind
-	stop               wire.Mark // see stops.go
 	stops              bool      // see Request
 	acceptedAt         clock.Time
 	rank               uint64 // see wire.Question
@@ -214,14 +205,14 @@ func (g *Generation) Ended() bool { return g.index < 0 }
 // Current returns a stage's current binding, which a routed generation always has.
 func (g *Generation) Current(stage int) *Binding { return g.slots[stage].current }
 
-// Length is that of the history.
-func (g *Generation) Length() int { return g.history.Len() }
+// Length is that of the history, without its unconfirmed tokens.
+func (g *Generation) Length() int { return g.history.Len() - g.unconfirmed }
 
 // Delivered is how many positions have passed every stage on the present route.
 func (g *Generation) Delivered() int { return g.in.Cursor }
 
 // Fresh reports whether the route has given no token yet.
-func (g *Generation) Fresh() bool { return g.history.Len() == g.known }
+func (g *Generation) Fresh() bool { return g.Length() == g.known }
 
 // Resumed is as in [Request].
 func (g *Generation) Resumed() bool { return g.resumed }
@@ -236,7 +227,7 @@ func (g *Generation) Findable() bool {
 		changes := slices.ContainsFunc(s.copies, func(b *Binding) bool { return b.announcedAt > 0 || len(s.copies) > 1 && b.peer.draining })
 		return s.current.phase != serving || g.replays(s) || changes
 	}
-	return g.id == 0 || g.history.Len() > g.movedAt && !slices.ContainsFunc(g.slots, moving)
+	return g.id == 0 || g.Length() > g.movedAt && !slices.ContainsFunc(g.slots, moving)
 }
 
 // ProgressAt is when the last stage last gave something new.
@@ -272,8 +263,9 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 	for _, token := range request.Seen {
 		g.append(token)
 	}
+	g.seen = wire.Mark{Length: len(request.Seen), Sum: g.sumBetween(0, 0, g.Length())}
 	if len(request.Seen) > 0 || request.Resumed || request.Retried || request.Earlier.Generation != 0 {
-		g.seen, g.acceptedAt = wire.Mark{Length: len(request.Seen), Sum: g.historySum(g.history.Len())}, max(now, 1)
+		g.acceptedAt = max(now, 1)
 	}
 	if len(request.Seen) > 0 {
 		o.addMakers(g, 0, request.Earlier.AllMakers()...)
@@ -298,6 +290,10 @@ func (g *Generation) append(token model.Token) {
 	room, _ := g.history.Space(1)
 	binary.LittleEndian.PutUint32(room, token)
 	g.history.Commit(1)
+}
+
+func (g *Generation) tokenAt(place int) model.Token {
+	return binary.LittleEndian.Uint32(g.history.At(place))
 }
 
 func (o *Owner) readLastStage(g *Generation) {
@@ -344,23 +340,30 @@ func (o *Owner) endStalled(now clock.Time) {
 }
 
 func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
+	why, atRest := g.restOf(err, endOfText)
+	if g.rest != nil && !errors.Is(err, ErrSuperseded) && !errors.Is(err, ErrDiverged) {
+		err = ErrCancelled
+	}
 	ending, counter, leaves := record.Cancelled, &o.counts.Cancelled, wire.Unbind{}
 	switch {
 	case err == nil:
-		ending, counter, leaves.Keys = record.Completed, &o.counts.Completed, o.keysToKeep(g)
-		leaves.Finished, leaves.Stop = g.hasCursor, g.markStop(endOfText)
+		ending, counter, leaves.Keys, leaves.Finished = record.Completed, &o.counts.Completed, o.keysToKeep(g), g.hasCursor
 	case errors.Is(err, ErrHandedOff), errors.Is(err, ErrSuperseded):
 		ending, leaves.Linger, leaves.HandedOff = record.HandedOff, true, true
 	case errors.Is(err, ErrCancelled): // a client that hangs up may be about to resume
-		leaves.Linger, leaves.Keys = g.hasCursor, o.keysToKeep(g)
+		leaves.Linger, leaves.Keys = g.hasCursor, g.rest.cacheable(o.keysToKeep(g), o.config.Spec)
 	default:
 		ending, counter, leaves.Linger = record.Failed, &o.counts.Failed, errors.Is(err, ErrCutOff)
 	}
 	if errors.Is(err, ErrCutOff) { // its client goes on elsewhere, as after a hand-off
 		counter = &o.counts.Cancelled
 	}
-	*counter++
-	leaves.HeldUp = g.Relayed || ending == record.Failed
+	if g.rest == nil { // or it has been counted
+		*counter++
+	}
+	if atRest {
+		leaves.AtRest, leaves.Transcript = true, g.transcribe(why)
+	}
 	o.unroute(g, ending, leaves, now)
 	last := o.generations[len(o.generations)-1]
 	o.generations[g.index], last.index = last, g.index
@@ -369,6 +372,21 @@ func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
 	o.config.Policy.Ended(g, err, now)
 	g.history.Free()
 	g.sink.End(err, endOfText)
+}
+
+// restOf reports whether a generation that ends can leave only a transcript, and gives its ending.
+func (g *Generation) restOf(err error, endOfText bool) (why wire.Ending, atRest bool) {
+	switch {
+	case g.id == 0 || !g.hasCursor:
+		return wire.Unended, false
+	case err != nil:
+		return wire.Unended, g.rest != nil && errors.Is(err, ErrCancelled) && g.atRest()
+	case endOfText:
+		return wire.EndOfText, true
+	case g.Length() == g.positions:
+		return wire.Unended, true
+	}
+	return wire.Stopped, g.stops // its last token has gone round again, but no resume will need that step
 }
 
 // unroute ends a generation as the holders know it. leaves says what they keep of it.
@@ -386,20 +404,20 @@ func (o *Owner) unroute(g *Generation, ending record.Ending, leaves wire.Unbind,
 	g.computed = g.Computed()
 	g.in.Seal(&o.coder)
 	o.byID.Delete(g.id)
-	g.id, g.held, leaves.Delivered = 0, 0, g.in.Cursor
+	g.id, g.held, g.transcripts, leaves.Delivered = 0, 0, nil, g.in.Cursor
 	var standbys []uint32
 	isTurn := len(leaves.Keys) > 0 && !leaves.Preempted
 	// Backwards, so that all stages have the turn before the first tells other owners of it.
 	for stage, slot := range slices.Backward(g.slots) {
 		for _, b := range slot.copies {
-			copyLeaves := wire.Unbind{Linger: leaves.Linger}
+			copyLeaves := wire.Unbind{Linger: leaves.Linger, AtRest: leaves.AtRest}
 			if isTurn && b.keepsTurn() && (b.ready || b == slot.spare()) && !g.Fresh() {
 				copyLeaves.Keys, standbys = leaves.Keys, append(standbys, uint32(b.peer.Address.Instance))
 			}
 			if leaves.Preempted && b.role == wire.Copying {
 				copyLeaves.Keys, copyLeaves.Preempted = leaves.Keys, true
 			}
-			if wasCurrent := b.serial == 0; wasCurrent && slot.current.Unproven() && (leaves.Linger || leaves.Finished) { // its heir may lack its results
+			if wasCurrent := b.serial == 0; wasCurrent && slot.current.Unproven() && !leaves.AtRest && (leaves.Linger || leaves.Finished) { // its heir may lack its results
 				copyLeaves.Finished, copyLeaves.Replaced, copyLeaves.Delivered = leaves.Finished, true, leaves.Delivered
 			}
 			o.unbind(b, copyLeaves, now)
@@ -425,6 +443,9 @@ func (g *Generation) Reusing() bool {
 // startAfresh parts a generation from all its state, and has it launched again.
 func (o *Owner) startAfresh(g *Generation, leaves wire.Unbind, now clock.Time) {
 	o.unroute(g, record.Cancelled, leaves, now)
+	if !leaves.Preempted { // they may be what differed
+		o.forgetUnconfirmed(g)
+	}
 	g.earlier, g.afresh, g.seeking, g.left = Whereabouts{Build: g.earlier.Build}, true, nil, leftState{}
 	o.config.Policy.Changed(g)
 }

@@ -55,13 +55,20 @@ func (o *Owner) halt(b *Binding, now clock.Time) {
 	if abrupt && b.flushed() {
 		// Tokens that a resume came with do not count, or a client could hold a halt for ever by resuming.
 		madeToken := b.final >= b.generation.prompt+b.generation.seen.Length
-		o.send(b.peer, &wire.Flushed{Ref: wire.Ref{Binding: b.id}, Linger: madeToken && b.generation.hasCursor}, now)
+		stays := madeToken && b.generation.hasCursor && !b.generation.tokensStay()
+		o.send(b.peer, &wire.Flushed{Ref: wire.Ref{Binding: b.id}, Linger: stays}, now)
 	}
 	o.HandOver(b.generation, b.stage, "its drain timed out", abrupt, now)
 	o.repair(b.generation, now)
 }
 
 func (b *Binding) flushed() bool { return b.phase == yielded && b.generation.in.Cursor >= b.final }
+
+// tokensStay reports whether a stage that is not leaving could give a resume all the tokens. The first and the last know them.
+func (g *Generation) tokensStay() bool {
+	stays := func(b *Binding) bool { return b.Serving() && !b.peer.draining && !b.Unproven() }
+	return stays(g.Current(0)) || stays(g.Current(len(g.slots)-1))
+}
 
 // flushesEarlier reports whether a binding must go on, for an earlier stage that is leaving or has just left.
 func (b *Binding) flushesEarlier(now clock.Time) bool {

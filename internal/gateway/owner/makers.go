@@ -71,7 +71,7 @@ func (o *Owner) purge(g *Generation, now clock.Time) bool {
 	switch {
 	case !slices.ContainsFunc(g.makers, convicted):
 		return false
-	case slices.ContainsFunc(g.makers, func(m maker) bool { return m.from < g.history.Len() && convicted(m) }):
+	case slices.ContainsFunc(g.makers, func(m maker) bool { return m.from < g.Length() && convicted(m) }):
 		o.end(g, ErrMiscomputed, false, now)
 		return true
 	}
@@ -127,7 +127,7 @@ func (o *Owner) discardSpoilt(g *Generation, now clock.Time) bool {
 		}
 		s.current.phase, s.current.spoilt = lost, false
 	}
-	g.makers = slices.DeleteFunc(g.makers, func(m maker) bool { return m.stage >= first && m.from >= g.history.Len() && o.anyConvicted(m.id) })
+	g.makers = slices.DeleteFunc(g.makers, func(m maker) bool { return m.stage >= first && m.from >= g.Length() && o.anyConvicted(m.id) })
 	o.config.Policy.Changed(g)
 	return true
 }
@@ -167,8 +167,8 @@ func (g *Generation) LatestMakers() wire.Makers {
 // noteMaker is for a binding that becomes current.
 func (o *Owner) noteMaker(b *Binding) {
 	g := b.generation
-	o.addMakersAt(g, b.stage, g.history.Len(), b.makers...)
-	o.addMakersAt(g, b.stage, g.history.Len(), b.peer.Maker())
+	o.addMakersAt(g, b.stage, g.Length(), b.makers...)
+	o.addMakersAt(g, b.stage, g.Length(), b.peer.Maker())
 }
 
 // takeMakers learns who made the state that a binding began with. Tokens may have overtaken that news.
@@ -207,7 +207,7 @@ func (o *Owner) takeDivergence(b *Binding, m *wire.Dropped) {
 // a conviction of its holder spares the stream.
 func (b *Binding) notePassedOn(positions int) {
 	if g := b.generation; b.role == wire.Current && positions == 0 {
-		g.makers = slices.DeleteFunc(g.makers, func(m maker) bool { return m == maker{b.peer.Maker(), g.history.Len(), b.stage} })
+		g.makers = slices.DeleteFunc(g.makers, func(m maker) bool { return m == maker{b.peer.Maker(), g.Length(), b.stage} })
 	}
 }
 

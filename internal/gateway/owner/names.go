@@ -70,8 +70,8 @@ func (o *Owner) keysToKeep(g *Generation) []wire.Key {
 	}
 	size := wire.ChunkPositions(o.config.Spec)
 	named := len(g.names.Chunks) * size
-	tokens := make([]byte, (g.history.Len()-named)*model.TokenBytes)
-	g.history.CopyTo(tokens, named, g.history.Len()-named)
+	tokens := make([]byte, (g.Length()-named)*model.TokenBytes)
+	g.history.CopyTo(tokens, named, g.Length()-named)
 	g.names.extend(tokens, size)
 	return g.names.Chunks
 }

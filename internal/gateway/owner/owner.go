@@ -4,7 +4,7 @@
 //
 // Its invariants hold whatever the policy does:
 //
-//   - A generation's history only grows.
+//   - The part of a generation's history that its client has been given only grows.
 //   - Each stage of a generation has one current binding and a list of copies, of which the first, its spare, could take over.
 //   - A spare becomes current only after the old binding is fenced and all its readers are sealed.
 //
@@ -70,6 +70,8 @@ type Counts struct {
 	Completed, Cancelled, Failed, Tokens uint64
 	// Fenced counts positions that came from a binding after it was sealed.
 	Fenced uint64
+	// Replayed counts the tokens of resumes that took a pass each, though some stage had stepped on them. No transcript had those.
+	Replayed uint64
 	// Failovers and Handovers count stages of generations that moved, without and with the help
 	// of their holder. Evictions count holders that lost all of this owner's work at once.
 	Failovers, Handovers, Evictions uint64
@@ -198,8 +200,8 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		}
 	case *wire.Reused:
 		o.with(m.Binding, func(b *Binding) { o.takeReused(b, m, now) })
-	case *wire.Notes:
-		o.with(m.Binding, func(b *Binding) { o.takeNotes(b, m) })
+	case *wire.Transcribed:
+		o.takeTranscribed(m, now)
 	case *wire.InCall:
 		o.with(m.Binding, func(b *Binding) { b.call, b.unannounced = *m, false })
 	case *wire.Yielded:

@@ -41,7 +41,7 @@ type leftState struct {
 func (o *Owner) takePreempt(b *Binding, m *wire.Preempt) {
 	g := b.generation
 	b.pause.asked, g.preempted, g.rival = true, true, max(g.rival, m.For)
-	g.sink.Preempted(Preemption{Stage: b.stage, By: b.peer.Address.Identity, Position: g.history.Len()})
+	g.sink.Preempted(Preemption{Stage: b.stage, By: b.peer.Address.Identity, Position: g.Length()})
 	o.config.Policy.Changed(g)
 }
 
@@ -102,14 +102,19 @@ func (o *Owner) Preempt(g *Generation, now clock.Time) {
 	g.preempted = true
 	at := g.begun()
 	for _, s := range g.slots {
-		if b := s.current; b.phase == serving && (!b.pause.sent || b.pause.at < at) {
-			b.pause.sent, b.pause.at, b.pause.unanswered = true, at, b.pause.unanswered+1
-			o.send(b.peer, &wire.Pause{Ref: wire.Ref{Binding: b.id}, At: at}, now)
-		}
+		o.pause(s.current, at, now)
 	}
 	first := g.slots[0].current.pause
 	if first.sent && first.unanswered == 0 && max(at, first.at, first.length) <= g.passed() {
 		o.leaveMemory(g, now)
+	}
+}
+
+// pause sends a binding a wire.Pause, unless one is in force that lets it get to a position.
+func (o *Owner) pause(b *Binding, at int, now clock.Time) {
+	if b.phase == serving && (!b.pause.sent || b.pause.at < at) {
+		b.pause.sent, b.pause.at, b.pause.unanswered = true, at, b.pause.unanswered+1
+		o.send(b.peer, &wire.Pause{Ref: wire.Ref{Binding: b.id}, At: at}, now)
 	}
 }
 
@@ -136,14 +141,19 @@ func (o *Owner) leaveMemory(g *Generation, now clock.Time) {
 	if left.passed > 0 {
 		g.tellReused()
 	}
-	o.startAfresh(g, wire.Unbind{Preempted: true, Keys: left.keys, Finished: g.hasCursor}, now) // its last token may never reach the client
+	leaves := wire.Unbind{Preempted: true, Keys: left.keys, Finished: g.hasCursor, AtRest: true}
+	if g.hasCursor { // its last token may never reach the client
+		leaves.Transcript = g.transcribe(wire.Unended)
+	}
+	o.startAfresh(g, leaves, now)
 	g.resumed, g.preemptedAs, g.left = true, id, left
 }
 
 // tellReused is for a launch's first token, or its preemption before that. State that a preemption has left is no saving.
 func (g *Generation) tellReused() {
 	if g.reused && g.Fresh() && g.left.passed == 0 {
-		g.sink.Reused(slices.MinFunc(g.slots, func(a, b slot) int { return a.reused - b.reused }).reused, g.leastFound())
+		g.found = g.leastFound()
+		g.sink.Reused(slices.MinFunc(g.slots, func(a, b slot) int { return a.reused - b.reused }).reused, g.found)
 	}
 }
 

@@ -69,7 +69,7 @@ func (b *Binding) restores(length int) bool {
 func (g *Generation) Trails(stage int) bool {
 	found := func(later slot) bool { return max(later.found, later.ahead) >= g.in.Cursor }
 	own := g.slots[stage]
-	return g.history.Len() == g.prompt && max(own.reused, own.ahead, own.advanced) < g.in.Cursor && slices.ContainsFunc(g.slots[stage+1:], found)
+	return g.Length() == g.prompt && max(own.reused, own.ahead, own.advanced) < g.in.Cursor && slices.ContainsFunc(g.slots[stage+1:], found)
 }
 
 // noteRecomputed is for a binding that is being replaced, when some later reader has a length. An heir has had

@@ -120,7 +120,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	b.unannounced = b.role == wire.Rebuilding && !b.Announces()
 	b.role, b.resume, b.source, b.isolation = wire.Current, order.Resume, order.Source.Binding, order.Isolation
 	b.seal.Source, b.sealed = 0, nil // it reads again, so what it said as a spare no longer holds
-	slot.current, slot.copies, slot.continues, slot.inherited, g.movedAt = b, slot.copies[1:], false, 0, g.history.Len()
+	slot.current, slot.copies, slot.continues, slot.inherited, g.movedAt = b, slot.copies[1:], false, 0, g.Length()
 	slot.results = 0
 	old.noteRecomputed(g.in.Cursor)
 	old.noteRecomputed(order.Consumed.Length)
@@ -136,10 +136,6 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	if g.in.Cursor < g.left.passed && order.Resume > g.left.passed { // see readable
 		o.pumpReaders(g)
 	}
-	if old.notes.awaited > 0 { // see awaitsNote
-		o.pump(g.slots[0].current)
-	}
-
 	if stage == len(g.slots)-1 {
 		o.readLastStage(g)
 	} else {
@@ -154,7 +150,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 		o.topUp(g.slots[stage+1:], order.Resume, now)
 	}
 	if stage > 0 && !wire.CopiesLog(o.config.Spec, stage-1) {
-		o.topUp(g.slots[stage:stage+1], g.history.Len(), now)
+		o.topUp(g.slots[stage:stage+1], g.Length(), now)
 	}
 	g.sink.Moved(Move{
 		Stage: stage, From: old.peer.Address.Identity, To: b.peer.Address.Identity, Reason: old.reason, Silence: old.silence(), Position: order.Resume,
@@ -204,8 +200,6 @@ func (o *Owner) takeReused(b *Binding, m *wire.Reused, now clock.Time) {
 	}
 	b.generation.reused, slot.inherited, slot.results, slot.stateless = true, m.Inherited, m.Results, m.Stateless
 	o.followEarlier(b, m)
-	b.generation.takeFollowed(m)
-	b.generation.takeStop(m.Stop)
 	b.generation.stopSeeking(b.stage)
 	if m.Stateless && b.generation.needsHeirs { // another stage's answer has overtaken this one
 		o.handOverStateless(b.generation, now)
@@ -294,4 +288,4 @@ func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 }
 
 // replays reports whether a stage has outputs of an earlier generation that it has yet to release.
-func (g *Generation) replays(s slot) bool { return s.inherited >= g.history.Len() }
+func (g *Generation) replays(s slot) bool { return s.inherited >= g.Length() }

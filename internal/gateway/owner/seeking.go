@@ -50,7 +50,7 @@ func (o *Owner) Locate(resumes []*Generation, p *Peer, number uint64, viewed dir
 			g.Outrank(uint64(g.seen.Length) << 32)
 		}
 		o.questions = append(o.questions, wire.Question{
-			Generation: g.id, Earlier: g.earlier.Generation, Tag: g.tag, Seen: g.seen.Length, AcceptedAt: g.acceptedAt, Rank: g.rank,
+			Generation: g.id, Earlier: g.earlier.Generation, Tag: g.tag, Seen: g.seen, Known: g.Length(), AcceptedAt: g.acceptedAt, Rank: g.rank,
 		})
 	}
 	o.send(p, &wire.Locate{Number: number, Questions: o.questions, Viewed: viewed}, now)

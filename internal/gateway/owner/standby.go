@@ -49,14 +49,14 @@ func (b *Binding) SecuredAt() clock.Time { return b.securedAt }
 // Release. It is for before Launch. What a stage of a resume has had already is released at once, since
 // that stage needs it again before it can hand back.
 func (o *Owner) Hold(g *Generation, positions int) {
-	if g.id == 0 && g.history.Len() == g.prompt {
+	if g.id == 0 && g.Length() == g.prompt {
 		g.held = min(max(positions, 0), g.prompt)
 	}
 }
 
 // Release lets the first stage read the history up to a length. The whole of it ends a Hold.
 func (o *Owner) Release(g *Generation, length int) {
-	g.held = min(g.held, max(g.history.Len()-length, 0))
+	g.held = min(g.held, max(g.Length()-length, 0))
 	if g.id != 0 {
 		o.pump(g.slots[0].current)
 	}
@@ -65,5 +65,5 @@ func (o *Owner) Release(g *Generation, length int) {
 // Held reports whether the generation's first token waits for Release.
 func (g *Generation) Held() bool { return g.held > 0 }
 
-// Offered is how much of the history the first stage may read.
-func (g *Generation) Offered() int { return g.history.Len() - g.held }
+// Offered is how much of the history the first stage may read. The answer's last token needs no step.
+func (g *Generation) Offered() int { return min(g.history.Len()-g.held, max(g.lastLength()-1, g.prompt)) }

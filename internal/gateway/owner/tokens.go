@@ -55,7 +55,8 @@ func (o *Owner) takeTokens(s *link.Session, m *wire.Data, payload []byte, now cl
 	}
 	accepted, kind := g.in.Accept(s, m), record.Fenced
 	if accepted {
-		g.inSum, g.progressAt, kind = flow.Extend(g.inSum, tokens), now, record.Accepted
+		unread := min(max(g.prompt+g.seen.Length-1-m.From, 0), m.Count) // the model may have left anything there
+		g.inSum, g.progressAt, kind = flow.Extend(g.inSum, tokens[unread*model.TokenBytes:]), now, record.Accepted
 	}
 	if o.config.Audit != nil {
 		o.record(record.Event{
@@ -67,13 +68,17 @@ func (o *Owner) takeTokens(s *link.Session, m *wire.Data, payload []byte, now cl
 		o.counts.Fenced += uint64(m.Count)
 		return nil
 	}
-	if g.Held() || g.preempted {
+	if g.Held() || g.preempted || g.rest != nil {
 		o.config.Policy.Changed(g)
 	}
-	if g.in.Cursor == g.history.Len() {
-		token, note := o.follow(g, binary.LittleEndian.Uint32(tokens[len(tokens)-model.TokenBytes:]), note)
-		o.emit(g, token, note, now)
-	} else if m.From < g.left.passed {
+	for position := max(m.From, g.Length()-1); position < m.From+m.Count && g.id != 0; position++ {
+		var own []byte
+		if position == m.From+m.Count-1 {
+			own = note
+		}
+		o.takeToken(g, binary.LittleEndian.Uint32(tokens[(position-m.From)*model.TokenBytes:]), own, now)
+	}
+	if g.id != 0 && m.From < g.left.passed {
 		o.pumpReaders(g) // see readable
 	}
 	if g.id != 0 && g.slots[len(g.slots)-1].current.phase == yielded {
@@ -82,55 +87,71 @@ func (o *Owner) takeTokens(s *link.Session, m *wire.Data, payload []byte, now cl
 	return nil
 }
 
-// takeFollowed keeps the tokens that a stage has had beyond the history, if those that it has had before them are the history's.
-func (g *Generation) takeFollowed(m *wire.Reused) {
-	given := g.history.Len() - g.known
-	if len(m.Followed)-given <= len(g.followed) {
-		return
-	}
-	sum := m.After
-	for _, token := range m.Followed[:given] {
-		sum = flow.Extend(sum, binary.LittleEndian.AppendUint32(nil, token))
-	}
-	if sum == g.historySum(g.history.Len()) {
-		g.followed = m.Followed[given:]
-	}
-}
 
 // LikelyNotes is what a request's notes would take if each were the longest that this owner has seen, or 0 if it has seen none.
 func (o *Owner) LikelyNotes(r *Request) int64 {
 	return min(r.Extras().Notes, int64(r.MaxTokens)*int64(o.longestNote))
 }
 
-func (o *Owner) emit(g *Generation, token model.Token, note []byte, now clock.Time) {
+// takeToken takes the last stage's token for the next place in the history.
+func (o *Owner) takeToken(g *Generation, token model.Token, note []byte, now clock.Time) {
 	if vocabulary := o.config.Spec.Vocabulary; int(token) >= vocabulary { // it could crash whatever looks it up
 		o.end(g, fmt.Errorf("%w: it gave token %d, outside its vocabulary of %d", ErrModel, token, vocabulary), false, now)
 		return
 	}
-	if !g.ignoreEndOfText && slices.Contains(o.config.Spec.EndOfText, token) {
+	confirmed := o.confirms(g, token)
+	if o.endsText(g, token) {
 		o.end(g, nil, true, now)
 		return
 	}
-	if o.config.Audit != nil {
-		o.record(record.Event{Kind: record.Emitted, From: g.history.Len(), Value: uint64(token)}, g, now)
-	}
 	g.tellReused()
-	o.counts.Tokens++
-	if g.noteBytes > 0 {
-		o.longestNote = max(o.longestNote, wire.NoteOverhead+len(note))
+	if g.earlier.Generation != 0 {
+		o.noteCatchingUp(g)
 	}
-	if g.earlier.Generation != 0 && (g.Fresh() || slices.ContainsFunc(g.slots, g.replays)) {
-		o.config.Policy.Changed(g) // it may now adopt its standbys, which a second resume would not find
+	if g.seeking = nil; g.unconfirmed == 0 {
+		g.append(token)
+		g.unconfirmed = 1
 	}
-	g.seeking = nil
-	g.append(token)
-	g.sink.Token(token, note, now)
+	o.shareNote(g, note)
+	o.give(g, note, now)
 	switch {
-	case g.history.Len() == g.positions || g.atStop():
-		o.end(g, nil, false, now)
+	case g.Length() == g.lastLength():
+		o.end(g, nil, g.ending.endOfText, now)
+	case !confirmed:
+		o.recordLoss(g.slots[0].current, record.CallFailed, now)
+		o.startAfresh(g, wire.Unbind{}, now)
 	default:
 		o.pumpReaders(g)
 	}
+}
+
+func (o *Owner) endsText(g *Generation, token model.Token) bool {
+	return !g.ignoreEndOfText && slices.Contains(o.config.Spec.EndOfText, token)
+}
+
+// noteCatchingUp is for a resume's next token.
+func (o *Owner) noteCatchingUp(g *Generation) {
+	if g.Fresh() || slices.ContainsFunc(g.slots, g.replays) {
+		o.config.Policy.Changed(g) // it may now adopt its standbys, which a second resume would not find
+	}
+	if g.unconfirmed == 0 && slices.ContainsFunc(g.slots, func(s slot) bool { return s.inherited > g.Length() }) {
+		o.counts.Replayed++
+	}
+}
+
+// give sends the client the history's first unconfirmed token.
+func (o *Owner) give(g *Generation, note []byte, now clock.Time) {
+	token := g.tokenAt(g.Length())
+	if g.rest == nil {
+		if o.counts.Tokens++; o.config.Audit != nil {
+			o.record(record.Event{Kind: record.Emitted, From: g.Length(), Value: uint64(token)}, g, now)
+		}
+	}
+	if g.noteBytes > 0 {
+		o.longestNote = max(o.longestNote, wire.NoteOverhead+len(note))
+	}
+	g.unconfirmed--
+	g.sink.Token(token, note, now)
 }
 
 // pumpReaders is for when more of the history can be read.
@@ -142,15 +163,21 @@ func (o *Owner) pumpReaders(g *Generation) {
 }
 
 // historySum returns the checksum of the history's first tokens.
-func (g *Generation) historySum(length int) uint32 { return g.sumBetween(0, length) }
+func (g *Generation) historySum(length int) uint32 {
+	if brought := g.prompt + g.seen.Length; length >= brought {
+		return g.sumBetween(g.seen.Sum, brought, length)
+	}
+	return g.sumBetween(0, 0, length)
+}
 
 // TailSum returns a checksum of the history's last tokens, which is enough to tell two answers apart.
 func (g *Generation) TailSum() uint32 {
 	const tail = 64
-	return g.sumBetween(max(g.Length()-tail, 0), g.Length())
+	return g.sumBetween(0, max(g.Length()-tail, 0), g.Length())
 }
 
-func (g *Generation) sumBetween(from, length int) (sum uint32) {
+// sumBetween extends a checksum over a part of the history.
+func (g *Generation) sumBetween(sum uint32, from, length int) uint32 {
 	for from < min(length, g.history.Len()) {
 		tokens, count := g.history.Run(from, length-from)
 		sum, from = flow.Extend(sum, tokens), from+count
@@ -180,7 +207,7 @@ func (o *Owner) credit(m *wire.Credit) {
 // pump sends a binding of the first stage what it lacks of the history.
 func (o *Owner) pump(b *Binding) {
 	history := &b.generation.history
-	if g := b.generation; (g.Asking() || g.awaitsNote() || o.withholds) && b == g.slots[0].current { // other readers only rebuild
+	if g := b.generation; (g.Asking() || o.withholds) && b == g.slots[0].current { // other readers only rebuild
 		return
 	}
 	if b.feed.Link == nil {

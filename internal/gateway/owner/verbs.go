@@ -1,12 +1,15 @@
 package owner
 
 import (
+	"errors"
+
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
 
-// This file and copies.go are all that a policy can do. Each verb checks its own conditions, and does nothing if
+// This file has what a policy can do, beside the verbs of copies, searches, preemption and rest.
+// Each verb checks its own conditions, and does nothing if
 // they do not hold. So a wrong call may cost time, and cannot make a step run twice.
 
 // Launch gives a generation that has no route a holder for each stage.
@@ -14,11 +17,11 @@ func (o *Owner) Launch(g *Generation, route []*Peer, now clock.Time) {
 	if g.index < 0 || g.id != 0 || !o.isRoute(route) {
 		return
 	}
-	if g.history.Len() > g.prompt && !g.earlier.Allows(route[0]) {
+	if g.Length() > g.prompt && !g.earlier.Allows(route[0]) {
 		o.end(g, ErrOtherBuild, false, now)
 		return
 	}
-	g.id, g.known, g.inSum, g.reused = o.newID(), g.history.Len(), 0, false
+	g.id, g.known, g.inSum, g.reused = o.newID(), g.Length(), 0, false
 	g.in.Pair, g.in.Cursor = wire.Pair{Reader: g.id}, 0
 	o.byID.Put(g.id, g)
 	began := record.Event{Kind: record.Began, Count: g.known, Value: uint64(len(g.slots)), Source: g.earlier.Generation, Binding: g.tag[0]}
@@ -33,7 +36,10 @@ func (o *Owner) Launch(g *Generation, route []*Peer, now clock.Time) {
 		began.Epoch.Number = record.Batch
 	}
 	o.record(began, g, now)
-	g.preempted, g.preemptedAs, g.followed, g.needsHeirs = false, 0, nil, false
+	if g.unconfirmed > 0 {
+		o.record(record.Event{Kind: record.Followed, Count: g.history.Len()}, g, now)
+	}
+	g.preempted, g.preemptedAs, g.needsHeirs = false, 0, false
 	for stage, p := range route {
 		b := o.bind(g, stage, p, wire.Bind{Role: wire.Current, Urgent: g.resumed, Limit: g.left.passed}, now)
 		o.record(record.Event{Kind: record.Current, Stage: stage, Binding: b.id}, g, now)
@@ -134,19 +140,24 @@ func (o *Owner) Announce(spare *Binding, now clock.Time) bool {
 		return false
 	}
 	g := spare.generation
-	if !g.resumable || g.history.Len() == g.prompt {
+	if !g.resumable || g.Length() == g.prompt {
 		return true
 	}
 	if spare.announcedAt == 0 {
-		spare.announcedAt = g.history.Len()
+		spare.announcedAt = g.Length()
 		o.announceRoute(g)
 	}
-	return g.history.Len() > spare.announcedAt
+	return g.Length() > spare.announcedAt
 }
 
 // Cancel ends a generation early, unless it has ended. With no error, it counts as completed.
+// Its sink gets the ending at once, but one that is cancelled may first come to rest.
 func (o *Owner) Cancel(g *Generation, err error, now clock.Time) {
-	if g.index >= 0 {
+	switch hungUp := errors.Is(err, ErrCancelled); {
+	case g.index < 0, g.rest != nil && (hungUp || err == nil):
+	case hungUp && g.mayRest():
+		o.beginRest(g, now)
+	default:
 		o.end(g, err, false, now)
 	}
 }

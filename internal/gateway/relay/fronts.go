@@ -82,7 +82,6 @@ func (r *Relay) hearFront(s *link.Session, number uint64, m message, now clock.T
 			f.offers = slices.DeleteFunc(f.offers, func(o *offer) bool { return o.number == number })
 		}
 		if g != nil {
-			g.generation.Relayed = false // the front has no more use for it
 			r.cell.Cancel(g.generation, m.outcome.err(), now)
 		}
 	default:
@@ -117,7 +116,7 @@ func (r *Relay) answer(o *offer, now clock.Time) bool {
 	case err != nil:
 		o.send(&ended{outcome: outcomeOf(err)})
 	default:
-		o.front.guests[o.number], o.generation.Relayed = o.guest, true
+		o.front.guests[o.number] = o.guest
 		o.send(&accepted{})
 	}
 	return true

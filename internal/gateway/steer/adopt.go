@@ -69,29 +69,13 @@ func (s *Gateway) noteUnreached(g *owner.Generation, stage int) {
 	}
 }
 
-// noteRunnersUp remembers the best holder of each stage's results that is not to run it. The chosen one may be lost before it has delivered.
-func (s *Gateway) noteRunnersUp(pending *search, chosen map[int]*owner.Peer) {
-	g := pending.generation
-	for _, a := range pending.more {
-		stage := a.at.Stage
-		if a.at == chosen[stage] || chosen[stage] == nil && g.Routed() && a.at == g.Current(stage).Peer() {
-			continue
-		}
-		if known := &s.stagePlan(g, stage).runnerUp; a.Length > known.Length {
-			*known = a
-		}
-	}
-}
 
-// holderOfResults returns one of those holders if it can be used while it may still have the results, and otherwise nil. One that was unreached counts as slow by then.
+// holderOfResults returns that holder if it can be used while it may still have the results, and otherwise nil. It counts as slow by then.
 func (s *Gateway) holderOfResults(p *place, need placement.Need) *health.Holder {
 	if p.plan.stages == nil || p.now-p.plan.launchedAt > NewsPatience {
 		return nil
 	}
 	h := p.plan.stages[p.stage].unreached
-	if other := p.plan.stages[p.stage].runnerUp; other.Length >= p.g.Length() && (h == nil || h == p.holder || h.Verdict > health.Slow) {
-		h = holderOf(other.at)
-	}
 	switch {
 	case h == nil || h == p.holder || h.Verdict > health.Slow || s.health.Machines() && h.Together(p.holder):
 	case !need.Unwanted(h) && placement.HasRoom(h, need.Bytes) && placement.CanHold(h, need.Most):

@@ -43,7 +43,6 @@ type stagePlan struct {
 	diverged int
 	// unreached may have the results of a resume's earlier self. See noteUnreached.
 	unreached *health.Holder
-	runnerUp  located // see noteRunnersUp
 	// overtakenAt is the history's length when a rebuild was last given up for a kept copy.
 	overtakenAt int
 }

@@ -40,6 +40,10 @@ func (p *place) unchanged() bool { return p.g.Routed() && p.g.Current(p.stage) =
 func (s *Gateway) reconcile(g *owner.Generation, now clock.Time) {
 	s.effort.Visits++
 	s.passFailures(g)
+	if g.Resting() {
+		s.Rest(g, now)
+		return
+	}
 	if s.seek(g, now) && g.Routed() {
 		return
 	}

@@ -33,7 +33,7 @@ func (s cell) Stages() int { return s.config.Spec.Stages }
 
 func (c *scout) note(p *owner.Peer, m *wire.Answer) {
 	seen := relay.Sighting{Stage: p.Stage, Length: m.Length, Holder: uint32(p.Address.Instance)}
-	if m.Pending { // its results are on its disk
+	if m.Transcribed {
 		seen.Length = max(seen.Length, 1)
 	}
 	c.found = append(c.found, seen)

@@ -27,10 +27,9 @@ type search struct {
 	// lost has the stages whose first holder has declined or gone, and best the best answer so far for each stage.
 	lost  map[int]bool
 	best  map[int]located
-	more  []located   // all answers with results that the client lacks
 	asked []*question // by stage, or nil
 	scout *scout      // nil for a resume
-	again bool        // some answer was pending, or may be out of date
+	again bool        // some answer may be out of date
 	// missed means that some holder has left without answering. See noteUnanswered.
 	missed bool
 	atHome bool // see stayedAtHome
@@ -64,9 +63,16 @@ func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
 	if pending.again || s.awaitsAnswers(pending) {
 		return true
 	}
+	if s.GoForward(g, now) {
+		pending.withdraw()
+		s.noteChange(g)
+		return true
+	}
+	if g.Ended() {
+		return true
+	}
 	found := pending.found()
 	s.endSearch(g)
-	s.noteRunnersUp(pending, found)
 	if len(found) == 0 {
 		s.Settle(g)
 		return false
@@ -174,14 +180,9 @@ func (s *Gateway) takeAnswer(p *owner.Peer, m *wire.Answer, now clock.Time) {
 		pending.withdraw()
 		s.noteChange(g)
 	case m.Rank < g.Rank(): // it has been asked again
-	case m.Pending:
-		pending.again = true
 	case m.Length > 0 && !listingOf(p).conduct.miscomputes():
 		if m.Role == wire.Copying {
 			s.noteFoundCopy(g, holderOf(p), m.Length)
-		}
-		if m.Role == wire.Current && m.Length >= g.Length() {
-			pending.more = append(pending.more, located{*m, p})
 		}
 		if best := pending.best[p.Stage]; best.Length == 0 || isBetter(g, *m, best.Answer) {
 			pending.best[p.Stage] = located{*m, p}

@@ -32,6 +32,8 @@ type generation struct {
 	reigns  []*binding
 	origins []origin
 	tokens  []entry
+	// followed is the longest history that its owner learned from a transcript, or 0.
+	followed int32
 }
 
 // binding is one binding as its owner and its holder saw it. A time is never if it did not come.
@@ -89,6 +91,8 @@ func (g *generation) add(p *Process, e *record.Event) {
 		g.earlier, g.requeued, g.completion = e.Source, e.From == 1, e.Binding
 	case record.Emitted:
 		g.tokens = append(g.tokens, entry{kind: record.Emitted, at: e.At, value: e.Value, from: int32(e.From), to: int32(e.From + 1)})
+	case record.Followed:
+		g.followed = max(g.followed, int32(e.Count))
 	case record.Ended:
 		g.endings++
 		g.ended, g.ending, g.leftResults = min(g.ended, e.At), record.Ending(e.Value), e.Count == 1

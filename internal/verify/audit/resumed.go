@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -26,6 +27,7 @@ type remains struct {
 	streamed    bool       // its client had a token of it
 	brought     int
 	accepted    int32 // by the owner
+	known int32 // the history that it began with
 	// hungUp means that its client left it, though perhaps only as it completed.
 	hungUp bool
 	// leftResults means that its holders had to keep them: it could be resumed, or its owner never said.
@@ -97,7 +99,7 @@ func (c *Checker) remainsOf(g *generation) *remains {
 	r := &remains{id: g.id, began: g.began, last: g.last, brought: g.brought, hungUp: g.ended != never && (g.ending == record.Cancelled || g.ending == record.Completed)}
 	r.batch, r.leftResults = g.batch, g.leftResults || g.ended == never
 	r.settled = g.ended != never && g.ending == record.Completed && len(c.completions[g.completion]) < 2
-	r.histories = g.histories()
+	r.histories, r.known = g.histories(), int32(g.prompt)
 	r.ended, r.streamed = g.ended, len(g.tokens) > 0
 	if g.owner != nil {
 		r.ended = min(r.ended, g.owner.end)
@@ -167,6 +169,25 @@ func (t *trial) earlierSelves() (selves []*remains) {
 		}
 	}
 	return selves
+}
+
+// madeBefore is the last place in the history for which another generation of the completion had a token. If the record
+// may lack one of those, it is the most that there can be.
+func (t *trial) madeBefore() (place int32) {
+	for _, id := range append([]uint64{t.earlier}, t.completions[t.completion]...) {
+		r := t.remains[id]
+		if g := t.generations[id]; g != nil && g.owner != nil && r == nil {
+			r = t.remainsOf(g)
+		}
+		switch {
+		case id == t.id || id == 0:
+		case r != nil:
+			place = max(place, r.accepted, r.known-1)
+		case !t.options.AllFaults:
+			return math.MaxInt32
+		}
+	}
+	return place
 }
 
 // relaunched reports whether the generation goes on with a stream that its own owner had been giving tokens to.
@@ -319,7 +340,8 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 	for _, earlier := range selves {
 		accepted = max(accepted, earlier.accepted)
 	}
-	from := max(b.entries[first].from, min(int32(t.prompt)-1, accepted))
+	// The positions before a known token are rebuilds, if an earlier owner has indeed had their results.
+	from := max(b.entries[first].from, min(max(int32(t.prompt), t.followed)-1, accepted))
 	// An heir answers for the results on its own holder, and for those that the stage's first binding passed over.
 	seeker, afterLoss := b, false
 	for old := b.before; old != nil; old = old.before {

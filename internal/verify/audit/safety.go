@@ -205,9 +205,12 @@ func (t *trial) checkTurn(b *binding) {
 	}
 }
 
-// checkHistory: the owner's history only grows, by tokens that it has accepted, until the end.
+// checkHistory: the owner's history only grows, until the end, by tokens that it has accepted or that an earlier generation had made.
 func (t *trial) checkHistory() {
 	accepted := t.binding(t.stages, 0).reach(record.Accepted, never)
+	if t.followed > 0 {
+		accepted = max(accepted, min(t.followed-1, t.madeBefore()))
+	}
 	for i, e := range t.tokens {
 		switch {
 		case int(e.from) != t.prompt+i:
