@@ -236,14 +236,14 @@ type Remnant struct {
 	Seen                Mark
 	Prompt, Length      int
 	First               int
-	TokensFrom int // the first position whose token and note the last stage has
-	NoteBytes int // as in [Bind]
-	For time.Duration
-	AtRest bool
-	Cut, Replaced       bool          // its stream was, or else its binding
-	Deposit             bool          // it goes by way of an owner, since there is no heir yet
-	InNotes             NoteLog       // see KeepsNotes
-	Makers              Makers        // as in [Copy]
+	TokensFrom          int // the first position whose token and note the last stage has
+	NoteBytes           int // as in [Bind]
+	For                 time.Duration
+	AtRest              bool
+	Cut, Replaced       bool    // its stream was, or else its binding
+	Deposit             bool    // it goes by way of an owner, since there is no heir yet
+	InNotes             NoteLog // see KeepsNotes
+	Makers              Makers  // as in [Copy]
 }
 
 func (*Remnant) kind() uint8 { return kindRemnant }
@@ -285,12 +285,14 @@ func (m *Remnant) Serves(known, passed int) bool {
 // Inherited answers a [Remnant].
 type Inherited struct {
 	Ref
+	Tag      Tag
 	Declined bool
 }
 
 func (*Inherited) kind() uint8 { return kindInherited }
 func (m *Inherited) fields(c *codec.Codec) {
 	m.Ref.fields(c)
+	m.Tag.fields(c)
 	c.Bool(&m.Declined)
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/model"
 )
 
 // This file has the messages from a holder to an owner.
@@ -170,11 +169,7 @@ type Reused struct {
 	Found int
 	// Standby has the low bits of the instance that last copied the earlier binding, or 0.
 	Standby uint32
-	// Followed is for an inexact model: the tokens that it has had beyond Bind.Known, and After the checksum of those before.
-	Followed []model.Token
-	After    uint32
-	Makers   Makers // as in [Copy]
-	Stop     Mark   // see [Unbind]
+	Makers  Makers // as in [Copy]
 }
 
 func (*Reused) kind() uint8 { return kindReused }
@@ -186,9 +181,6 @@ func (m *Reused) fields(c *codec.Codec) {
 	c.Flags(&m.Earlier, &m.Stateless, &m.Heir)
 	c.Count(&m.Found)
 	c.Uint32(&m.Standby)
-	codec.List(c, &m.Followed, (*codec.Codec).Uint32)
-	c.Uint32(&m.After)
-	m.Stop.fields(c)
 	m.Makers.fields(c)
 }
 
@@ -213,8 +205,8 @@ type Answer struct {
 	Rank uint64
 	// Superseded means that a stream that seems later has been here.
 	Superseded bool
-	// Pending means that the holder is reading results from its disk, and must be asked again.
-	Pending bool
+	// Transcribed means that the holder has a [Transcript] of the completion.
+	Transcribed bool
 }
 
 func (m *Answer) fields(c *codec.Codec) {
@@ -222,7 +214,7 @@ func (m *Answer) fields(c *codec.Codec) {
 	c.Byte((*uint8)(&m.Role))
 	c.Count(&m.Length)
 	c.Uint64(&m.Rank)
-	c.Flags(&m.Superseded, &m.Pending)
+	c.Flags(&m.Superseded, &m.Transcribed)
 }
 
 // Advanced says how far a binding has got in a long prompt or rebuild. It comes every AdvancedEvery, and

@@ -147,25 +147,33 @@ type Generation struct {
 	index int    // in Owner.generations; -1 once it has ended
 	sink  Sink
 
-	history    blocks.Array // the log that stage 0 reads
-	unconfirmed int // the tokens at its end that the client has yet to get; see transcripts.go
-	ending ending // likewise
-	rest *rest // nil while it has a client
-	in         flow.Inlet   // from the last stage
-	inSum      uint32
-	tainted    bool // a maker that it has just gained is convicted
-	slots      []slot
-	progressAt clock.Time
-	known      int // the history's length when the route was made
-	movedAt    int // its length when cursors last named a holder that is not the present one
-	positions  int // the history's length when it is complete
+	history     blocks.Array // the log that stage 0 reads
+	unconfirmed int          // the tokens at its end that the client has yet to get; see transcripts.go
+	ending      ending       // likewise
+	rest        *rest        // nil while it has a client
+	in          flow.Inlet   // from the last stage
+	inSum       uint32
+	tainted     bool // a maker that it has just gained is convicted
+	slots       []slot
+	progressAt  clock.Time
+	known       int // the history's length when the route was made
+	movedAt     int // its length when cursors last named a holder that is not the present one
+	positions   int // the history's length when it is complete
 
-	refills []*Binding   // see refills.go
-	notes   wire.NoteLog // of an inexact model; see notes.go
-	seeking []bool       // by stage, from a resume until its first token; see seeking.go
-	asking  bool         // see Asking
+	refills     []*Binding          // see refills.go
+	notes       wire.NoteLog        // of an inexact model; see notes.go
+	seeking     []bool              // by stage, from a resume until its first token; see seeking.go
+	asking      bool                // see Asking
 	transcripts []*wire.Transcribed // that its search has found
-	found int // the prompt's cached prefix, once that is known
+	found       int                 // the prompt's cached prefix, once that is known
+	// preempted means that a holder has asked for that on this route, and preemptedAs is the id that it had until it obeyed.
+	preempted   bool
+	preemptedAs uint64
+	left        leftState
+	born, rival time.Duration // see wire.Bind, and wire.Preempt.For
+	computed    Part          // by its earlier routes; see Computed
+	noteBytes   int           // see Request
+	tier        wire.Tier
 
 	// Plan is for the policy.
 	Plan any

@@ -15,7 +15,6 @@ type noteFeed struct {
 	unsent  int // the end of the notes that it lacks
 }
 
-
 func (o *Owner) keepsNotes(g *Generation) bool {
 	return g.noteBytes > 0 && wire.KeepsNotes(o.config.Spec)
 }
@@ -61,7 +60,6 @@ func (g *Generation) putNote(text string) (index int) {
 
 func (g *Generation) outputs() int { return g.Length() - g.prompt }
 
-
 // startNotes has a current binding sent the notes from before it came, unless that has begun.
 func (o *Owner) startNotes(b *Binding) {
 	if f := &b.notes; f.binding == nil {
@@ -90,5 +88,3 @@ func (o *Owner) sendEarlierNotes(f *noteFeed) {
 	}
 	o.lackingNotes.Add(f)
 }
-
-

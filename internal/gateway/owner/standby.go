@@ -66,4 +66,6 @@ func (o *Owner) Release(g *Generation, length int) {
 func (g *Generation) Held() bool { return g.held > 0 }
 
 // Offered is how much of the history the first stage may read. The answer's last token needs no step.
-func (g *Generation) Offered() int { return min(g.history.Len()-g.held, max(g.lastLength()-1, g.prompt)) }
+func (g *Generation) Offered() int {
+	return min(g.history.Len()-g.held, max(g.lastLength()-1, g.prompt))
+}

@@ -87,7 +87,6 @@ func (o *Owner) takeTokens(s *link.Session, m *wire.Data, payload []byte, now cl
 	return nil
 }
 
-
 // LikelyNotes is what a request's notes would take if each were the longest that this owner has seen, or 0 if it has seen none.
 func (o *Owner) LikelyNotes(r *Request) int64 {
 	return min(r.Extras().Notes, int64(r.MaxTokens)*int64(o.longestNote))

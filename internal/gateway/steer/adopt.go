@@ -69,7 +69,6 @@ func (s *Gateway) noteUnreached(g *owner.Generation, stage int) {
 	}
 }
 
-
 // holderOfResults returns that holder if it can be used while it may still have the results, and otherwise nil. It counts as slow by then.
 func (s *Gateway) holderOfResults(p *place, need placement.Need) *health.Holder {
 	if p.plan.stages == nil || p.now-p.plan.launchedAt > NewsPatience {

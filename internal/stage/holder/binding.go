@@ -95,35 +95,35 @@ type tenure struct {
 	consumed  wire.Mark  // what the log must match; zero once it has
 	sealing   *wire.Seal // waits for the cursor
 	undecided []wire.Key // see startFromStore
-	owedNotes wire.Span  // see returnNotes
+	notedFrom int        // the first position whose token the owner may lack, and so whose note it is sent
 	reusable  int        // the most positions that it may take from the store
 
-	caughtUp  bool // a copying spare has had all that its source had
-	pacedLoad bool // a standby that is leaving the store at no one's cost
-	awaited   bool // a spare that a stream waits for, or soon will
-	handedOff bool // see wire.Unbind
-	hasCursor bool // see wire.Bind
-	cut       bool // its stream did not complete, so a resume is likely
-	replaced  bool // see wire.Unbind
-	ran       ran  // of a copy that was current before
-	// An ended binding's results stay until retireUntil. From firmUntil on, they may leave the memory: see shelf.go.
-	retireUntil, firmUntil clock.Time
-	service                service
+	caughtUp    bool       // a copying spare has had all that its source had
+	pacedLoad   bool       // a standby that is leaving the store at no one's cost
+	awaited     bool       // a spare that a stream waits for, or soon will
+	handedOff   bool       // see wire.Unbind
+	hasCursor   bool       // see wire.Bind
+	cut         bool       // its stream did not complete, so a resume is likely
+	replaced    bool       // see wire.Unbind
+	ran         ran        // of a copy that was current before
+	atRest      bool       // see wire.Unbind
+	retireUntil clock.Time // how long an ended binding's results stay
+	service     service
 }
 
 // contents is what a binding has accepted and computed. It can outlive its generation.
 type contents struct {
-	doubts    trust.Doubts
-	unread    unread
-	inSums    sums
-	inputs    inputs
-	inNotes   wire.NoteLog // see wire.KeepsNotes
-	state     model.State  // nil until the first job
-	stateless bool         // see handBack
-	failed    bool         // a call with it has, or its rebuild has diverged
-	log       blocks.Array
-	logSums   sums
-	notes     []string // by position, from the prompt's last; nil unless the model gave some
+	doubts     trust.Doubts
+	inSums     sums
+	inputs     inputs
+	inNotes    wire.NoteLog // see wire.KeepsNotes
+	state      model.State  // nil until the first job
+	stateless  bool         // see handBack
+	failed     bool         // a call with it has, or its rebuild has diverged
+	log        blocks.Array
+	logSums    sums
+	tokensFrom int      // the first position whose output is surely a token of this completion, with its note
+	notes      []string // by position, from the prompt's last; nil unless the model gave some
 }
 
 // storage is the part of a binding's state that is in the store, or on its way there.
@@ -164,17 +164,13 @@ type inheritance struct {
 
 // retirement is how an ended binding waits for a resume.
 type retirement struct {
-	finished  bool      // see wire.Unbind
-	remnant   bool      // see remnants.go
-	delivered int       // see wire.Unbind
-	stop      wire.Mark // likewise
+	finished  bool // see wire.Unbind
+	remnant   bool // see remnants.go
+	delivered int  // see wire.Unbind
 }
 
 // Prefetch asks for what every step touches of the binding itself.
 func (b *binding) Prefetch() { prefetch.Before(b, &b.stored) }
-
-// firstToken is the first position whose token a resume could ask for. It is below known-1 if the owner has launched the stream again.
-func (b *binding) firstToken() int { return b.prompt + b.seen.Length - 1 }
 
 func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	if m.Stage != h.config.Stage || h.byID.Get(m.Binding) != nil || m.Role > wire.Rebuilding || m.Prompt < 1 || m.Known < m.Prompt+m.Seen.Length ||
@@ -185,9 +181,6 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	if h.superseded(o, m, now) {
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.TakenOver})
 		return nil
-	}
-	if m.Role != wire.Copying {
-		h.unshelve(m.Tag, m.Seen.Length, m.Limit, now) // a search waits for what is on the disk
 	}
 	b := h.earlierSelf(m)
 	if m.Seeking && (b == nil || b.role != wire.Current || b.yielded || b.replaced || b.generation != m.Earlier) { // another may have got further
@@ -208,7 +201,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	delete(h.expected, m.Generation)
 	delete(h.expected, m.Earlier)
 	if b != nil {
-		blanked, named, saved := b.firstToken(), b.continues(m.Earlier), b.service.saved
+		firstToken, named, saved := b.firstToken(), b.continues(m.Earlier), b.service.saved
 		if named {
 			b.earlier = m.Earlier
 		}
@@ -221,8 +214,11 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 			b.ran = before
 		}
 		h.assign(b, o, m, now)
-		h.takeOver(b, m, blanked, named, now)
+		h.takeOver(b, m, firstToken, named, now)
 		h.passNamesOn(b, saved)
+		if b.role == wire.Current && !m.Newest { // or else its search has asked
+			h.sendTokens(o, b.generation, b, b.known)
+		}
 		if !hasRoom && !b.stateless { // it delivers them, and its heir only rebuilds
 			h.handBack(b, now)
 		}
@@ -255,7 +251,7 @@ func (h *Holder) newBinding(m *wire.Bind) *binding {
 		contents: contents{inputs: inputs{queue: h.inputPool.NewArray()}, log: h.logPool.NewArray(), inSums: newSums(likely), logSums: newSums(likely)},
 	}
 	b.setRequest(m)
-	b.feeds = b.feedRoom[:0]
+	b.feeds, b.tokensFrom = b.feedRoom[:0], m.Prompt+m.Seen.Length-1
 	h.bindings = append(h.bindings, b)
 	h.resumes.bindings.add(b)
 	return b
@@ -276,7 +272,7 @@ func (b *binding) setFields(fields model.Fields) {
 func (h *Holder) assign(b *binding, o *owner, m *wire.Bind, now clock.Time) {
 	b.id, b.in.Reader, b.generation, b.owner, b.role = m.Binding, m.Binding, m.Generation, o, m.Role
 	b.known, b.positions, b.expected = m.Known, m.Positions, min(m.Expected, m.Positions)
-	b.isolation = m.Isolation
+	b.isolation, b.notedFrom = m.Isolation, m.Known-1
 	b.seen, b.acceptedAt, b.born, b.hasCursor = m.Seen, m.AcceptedAt, m.Born, m.HasCursor
 	b.readyAt, b.urgent, b.cold, b.workSince = -1, m.Urgent, m.Stored && m.Role == wire.Copying, now
 	b.service.noteReturn(m)
@@ -332,6 +328,7 @@ func (h *Holder) activate(spare *binding, m *wire.Activate, now clock.Time) {
 	h.read(b, m.Source, now)
 	if b != spare {
 		h.noteInherited(b, wire.Reused{Heir: true}, now)
+		h.sendTokens(b.owner, b.generation, b, max(m.Resume, b.known))
 		h.adoptEarly(b, now)
 	}
 	if !b.dropped && h.verify(b, now) {

@@ -16,7 +16,7 @@ import (
 
 const (
 	// lingerTime is how long an ended generation stays for a resume, or for a save that makes no progress.
-	// If its state is wanted sooner, its results stay: see remnants.go.
+	// If its state is wanted sooner, its results stay: see transcripts.go and remnants.go.
 	lingerTime = 5 * time.Second
 	// trustExportCost is how long after a save the cost of exports can prevent the next. Saves may be all that measures it.
 	trustExportCost   = 10 * time.Second
@@ -42,11 +42,12 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 		b.role = wire.Current
 	}
 	b.handedOff, b.finished, b.delivered = m.HandedOff, m.Finished, m.Delivered
-	b.stop = cmp.Or(m.Stop, b.stop)
+	b.atRest = m.AtRest
+	h.leaveTranscript(b, m.Transcript, now)
 	if m.Linger || m.Finished {
-		b.retireUntil, b.firmUntil = endedAt+wire.ResultsTime, endedAt+lingerTime
+		b.retireUntil = endedAt + wire.ResultsTime
 	}
-	if b.retireUntil > 0 && b.role == wire.Current {
+	if b.retireUntil > 0 && b.role == wire.Current && !b.atRest {
 		h.countResults(b, h.remnantBytes(b))
 	}
 	if m.Linger {
@@ -192,7 +193,6 @@ func (h *Holder) expireRetired(now clock.Time) {
 	})
 	h.expireRemnants(now, now)
 	h.remnants.stopWaiting(now)
-	h.tendShelf(now)
 }
 
 func (h *Holder) dropRetired(now clock.Time) {

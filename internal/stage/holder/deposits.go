@@ -6,9 +6,10 @@ import (
 
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/model"
 )
 
-// This file leaves the results that no peer has taken with every owner, which gives them to the stage's next holder.
+// This file is the holder's half of custody. It leaves the results that no peer has taken with every owner, which gives them to the stage's next holder.
 // A holder first stays lingerTime for them. Staying longer would keep a successor out, and a resume can come later than any stay.
 
 // depositPatience is how long a holder that could leave waits for an owner that takes nothing.
@@ -20,33 +21,53 @@ type deposits struct {
 	sentAt clock.Time
 }
 
-// onlyHere returns the results that only this holder has, and that are small enough for the owners.
-func (h *Holder) onlyHere(now clock.Time) (results []remnant) {
+// parcel is some results that can be sent, with at least the bytes that they then take.
+type parcel struct {
+	id    uint64
+	bytes int64
+	pack  func() (*wire.Remnant, []byte)
+}
+
+func (h *Holder) parcelOf(r remnant, now clock.Time) parcel {
+	return parcel{r.id, h.packedBytes(r.binding), func() (*wire.Remnant, []byte) {
+		m, payload := h.packRemnant(r, now)
+		m.Replaced = m.Replaced || r.owner != nil
+		return m, payload
+	}}
+}
+
+func (h *Holder) parcelOfTranscript(t *transcript, now clock.Time) parcel {
+	bytes := min(t.bytes, wire.MaxTranscribedNotes+int64(len(t.Tokens)*model.TokenBytes)) + wire.RemnantOverhead
+	return parcel{t.id, bytes, func() (*wire.Remnant, []byte) { return h.packTranscript(t, now) }}
+}
+
+// onlyHere returns the results that only this holder has, as far as the owners have room for them.
+func (h *Holder) onlyHere(now clock.Time) (parcels []parcel) {
+	var total int64
+	add := func(k *keeping, p parcel) {
+		if !k.handedOn && k.until > now && p.bytes <= MaxTransferBytes && total+p.bytes <= wire.CustodyBytes {
+			parcels, total = append(parcels, p), total+p.bytes
+		}
+	}
 	for _, b := range h.bindings {
-		r := remnant{binding: b, until: b.retireUntil}
+		r := remnant{b, keeping{until: b.retireUntil}}
 		if b.owner != nil && b.flushed && b.hasCursor { // its client may have been cut already
 			r.until = now + wire.ResultsTime
 		}
-		if b.refills == nil && b.hasResults() {
-			results = append(results, r)
+		if b.refills == nil && b.hasResults() && !b.stepping {
+			add(&r.keeping, h.parcelOf(r, now))
 		}
 	}
-	results = append(results, h.remnants.cut...)
-	for _, r := range slices.Backward(h.remnants.finished) { // the latest are the likeliest to be needed
-		results = append(results, r)
+	for _, r := range h.remnants.cut {
+		add(&r.keeping, h.parcelOf(r, now))
 	}
-	var total int64
-	return slices.DeleteFunc(results, func(r remnant) bool {
-		if r.handedOn || r.until <= now {
-			return true
-		}
-		size := h.packedBytes(r.binding)
-		fits := !r.stepping && size <= MaxTransferBytes && total+size <= wire.CustodyBytes
-		if fits {
-			total += size
-		}
-		return !fits
-	})
+	for _, t := range slices.Backward(h.transcripts.list) { // the latest are the likeliest to be needed
+		add(&t.keeping, h.parcelOfTranscript(t, now))
+	}
+	for _, r := range slices.Backward(h.remnants.finished) {
+		add(&r.keeping, h.parcelOf(r, now))
+	}
+	return parcels
 }
 
 // packedBytes is at least what packRemnant gives.
@@ -72,7 +93,7 @@ func (h *Holder) deposit(now clock.Time) (over bool) {
 }
 
 // depositWith reports whether an owner has acknowledged them all.
-func (h *Holder) depositWith(o *owner, results []remnant, now clock.Time) bool {
+func (h *Holder) depositWith(o *owner, results []parcel, now clock.Time) bool {
 	d := &o.deposits
 	if d.sent == nil {
 		d.sent, d.sentAt = map[uint64]bool{}, now
@@ -84,48 +105,53 @@ func (h *Holder) depositWith(o *owner, results []remnant, now clock.Time) bool {
 		if o.link.Congested() {
 			return false
 		}
-		m, payload := h.packRemnant(r, now)
-		m.Replaced = m.Replaced || r.owner != nil
-		h.sendDeposit(o, *m, payload)
+		h.sendDeposit(r, o)
 		d.sent[r.id], d.sentAt = true, now
 	}
 	return o.link.Settled()
 }
 
-func (h *Holder) sendDeposit(o *owner, m wire.Remnant, payload []byte) {
+func (h *Holder) sendDeposit(p parcel, owners ...*owner) {
+	m, payload := p.pack()
 	m.Deposit, m.Makers = true, m.Makers.Through(uint32(h.links.Instance()))
-	h.coder.SendWith(o.link, &m, payload)
+	for _, o := range owners {
+		h.coder.SendWith(o.link, m, payload)
+	}
 }
 
-// depositShelved is for accepted work that lacks some bytes, while there is no disk. It would fail before the results expired.
-func (h *Holder) depositShelved(bytes int64, now clock.Time) {
+// depositForRoom is for a running generation that lacks some bytes, and would fail before the results expired.
+// Their share of the memory goes only to one that runs alone, and so could get it in no other way.
+func (h *Holder) depositForRoom(needy *binding, bytes int64, now clock.Time) {
+	wanted := func() bool { return h.free() < bytes && (h.committedResults() > 0 || h.stats.Live == 1) }
+	if needy.role != wire.Current || h.Remnants() == 0 || !wanted() {
+		return
+	}
 	owners := slices.DeleteFunc(slices.Clone(h.owners), func(o *owner) bool { return o.absent || o.link.HungUp() })
-	parcels := &h.remnants.shelf.parcels
-	h.removeShelved(func(r *shelved) bool {
-		size := r.Parcel.Size()
-		if h.free() >= bytes || h.overflow() == 0 || r.wanted || size > MaxTransferBytes || parcels.InMemory(r.Parcel) < size ||
-			len(owners) == 0 || slices.ContainsFunc(owners, func(o *owner) bool { return o.link.Congested() }) {
+	moves := func(k *keeping, p parcel) bool {
+		if k.recent(now) || p.bytes > MaxTransferBytes || !wanted() || len(owners) == 0 ||
+			slices.ContainsFunc(owners, func(o *owner) bool { return o.link.Congested() }) {
 			return false
 		}
-		packed, _ := parcels.Get(r.Parcel, now)
-		if packed == nil {
-			return false
-		}
-		m, payload := r.decode(packed, now)
-		for _, o := range owners {
-			h.sendDeposit(o, *m, payload)
-		}
+		h.sendDeposit(p, owners...)
 		h.unflushed = true
-		h.recordFreed(r, false, now)
 		return true
-	}, now)
+	}
+	h.takeRemnants(func(r remnant) bool { return r.finished && moves(&r.keeping, h.parcelOf(r, now)) }, func(b *binding) { h.drop(b, now) })
+	for _, t := range h.transcripts.list {
+		if !wanted() {
+			break
+		}
+		if !t.forgotten() && moves(&t.keeping, h.parcelOfTranscript(t, now)) {
+			h.forgetTranscript(t)
+		}
+	}
 }
 
 // takeDeposit keeps results that an owner passes on. It has no answer, since the owner keeps them too.
 func (h *Holder) takeDeposit(m *wire.Remnant, payload []byte, now clock.Time) error {
-	known := h.remnants.shelf.has(m)
-	h.eachRemnant(m.Tag, func(b *binding) { known = known || b.id == m.Binding })
-	if known || h.tainted(m.Makers) || !h.makeRoom(remnantOverhead+2*int64(len(payload)), now) && h.storeRoom() < 0 {
+	known := slices.ContainsFunc(h.resumes.bindings[m.Tag], func(b *binding) bool { return b.remnant && b.id == m.Binding }) ||
+		slices.ContainsFunc(h.transcripts.byTag[m.Tag], func(t *transcript) bool { return t.id == m.Binding })
+	if known || !m.AtRest && h.tainted(m.Makers) || !h.makeRoom(unpackedBytes(m, payload), now) && h.storeRoom() < 0 {
 		return nil
 	}
 	return h.unpackRemnant(m, payload, now)

@@ -41,13 +41,13 @@ func (h *Holder) resultsAhead(spare *binding, m *wire.Activate) *binding {
 // inheritResults returns the binding that is to be activated: the spare, or one with more results that has taken its place.
 // That one goes on from the spare's cursor, so all that the spare has told its owner and its source stays true.
 func (h *Holder) inheritResults(spare *binding, m *wire.Activate, now clock.Time) *binding {
-	h.unshelve(spare.tag, spare.seen.Length, m.Resume, now)
+	h.sendTranscripts(spare.owner, spare.generation, spare.tag, max(m.Resume+1, spare.known), now)
 	b := h.resultsAhead(spare, m)
 	if b == nil {
 		h.record(record.Bound, spare, 0, 0, 0, now)
 		return spare
 	}
-	o, cursor, blanked := spare.owner, spare.in.Cursor, b.firstToken()
+	o, cursor, firstToken := spare.owner, spare.in.Cursor, b.firstToken()
 	terms := &wire.Bind{
 		Binding: spare.id, Generation: spare.generation, Role: spare.role, Sampling: spare.sampling, Urgent: spare.urgent, Born: spare.born, Tier: spare.tier,
 		Known: spare.known, Positions: spare.positions, Expected: spare.expected, Seen: spare.seen, AcceptedAt: spare.acceptedAt, NoteBytes: spare.noteBytes,
@@ -57,7 +57,7 @@ func (h *Holder) inheritResults(spare *binding, m *wire.Activate, now clock.Time
 		h.revive(b, terms)
 	}
 	b.seen = spare.seen
-	h.reblank(b, blanked)
+	h.moveFirstToken(b, firstToken)
 	read := m.Consumed
 	forked := read.Length <= b.log.Len() && b.logSums.at[read.Length] != read.Sum && !h.mayDiffer()
 	if forked || b.inSums.at[cursor] != spare.inSums.at[cursor] { // its results are of another history

@@ -120,7 +120,6 @@ type Holder struct {
 	refilling  []*binding // whose readers need forgotten outputs
 	refills    uint64     // how many there have been
 
-	owingNotes []*binding // to their resumes
 	savedNotes savedNotes
 	savedNames savedNames
 
@@ -137,17 +136,18 @@ type Holder struct {
 	unflushed bool // Next has sent messages
 	unclosed  unclosed
 
-	delays    delayLine
-	engine    engineRecord
-	probes    probes
-	judgement judgement
-	memory    memory
-	cache     cache
-	remnants  remnants
-	resumes   resumeLog
-	cacheMove cacheMove
-	reports   reports
-	cpu       cpuMeter
+	delays      delayLine
+	engine      engineRecord
+	probes      probes
+	judgement   judgement
+	memory      memory
+	cache       cache
+	remnants    remnants
+	transcripts transcripts
+	resumes     resumeLog
+	cacheMove   cacheMove
+	reports     reports
+	cpu         cpuMeter
 
 	outgoing      outgoing
 	introductions introductions
@@ -207,7 +207,7 @@ func (h *Holder) Stats() Stats {
 	stats := h.stats
 	load := h.scheduler.Report(true, h.tickedAt)
 	stats.Backlog, stats.Lag, stats.Waiting = load.Backlog, load.Lag, len(h.memory.waiting)
-	stats.HeldBytes, stats.DiskBytes, stats.KeptBytes = h.store.Memory(), h.store.OnDisk(), h.store.Kept()
+	stats.HeldBytes, stats.DiskBytes, stats.KeptBytes = h.store.Memory()+h.transcripts.bytes, h.store.OnDisk(), h.store.Kept()
 	stats.UncopiedBytes, stats.SecondUncopiedBytes = h.uncopiedBytes()
 	for _, list := range [][]remnant{h.remnants.cut, h.remnants.finished} {
 		for _, r := range list {
@@ -313,7 +313,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		}
 		return h.takeRemnant(s, m, payload, now)
 	case *wire.Inherited:
-		h.remnants.inherited(m, now)
+		h.takeInherited(m, now)
 	case *wire.Grant:
 		h.takeGrant(s, m.Bytes, now)
 	default:
@@ -346,7 +346,6 @@ func (h *Holder) Tick(now clock.Time) {
 	h.tickedAt = now
 	h.releaseDue(now)
 	h.congested.Retry(h.pump, (*binding).sent)
-	h.returnNotes()
 	h.sendDueReports(now)
 	h.beginDueCheck(now)
 	if now-h.checkedAt >= checkEvery {

@@ -253,7 +253,6 @@ func (h *Holder) failStep(b *binding, step *model.Step, failure wire.Dropped, no
 func (h *Holder) finishStep(b *binding, step *model.Step, gathered bool, now clock.Time) {
 	b.stepping, b.queued = false, false
 	if !b.dropped && !b.stateless {
-		h.blank(b, step.Out, step.Position)
 		if step.Notes != nil {
 			h.keepNotes(b, step.Position, step.Notes)
 		}
@@ -278,14 +277,6 @@ func (h *Holder) appendOutputs(b *binding, outputs []byte) {
 		b.log.Commit(count)
 		h.sumOutputs(b, outputs[:len(room)])
 		outputs = outputs[len(room):]
-	}
-}
-
-// blank clears the last stage's outputs that nobody reads, given from a position on. The model may
-// have left anything there, and stored ones may be another request's tokens.
-func (h *Holder) blank(b *binding, outputs []byte, from int) {
-	if unread := b.firstToken() - from; unread > 0 && h.isLast() {
-		clear(outputs[:min(unread*h.outBytes, len(outputs))])
 	}
 }
 

@@ -87,7 +87,7 @@ func (h *Holder) spare() int64 { return h.store.Spare() + h.spentBytes() }
 
 // committed is the memory that no new work can have: what running generations above batch work are expected
 // to grow to, and the results that are kept.
-func (h *Holder) committed() int64 { return h.stats.ReservedBytes + h.remnants.bytes }
+func (h *Holder) committed() int64 { return h.stats.ReservedBytes + h.committedResults() }
 
 // storeRoom is how much the store could grow before the limit itself is reached. It has its buffers also while
 // bindings are over a limit that was lowered, or a standby would be dropped on its way to the disk.
@@ -353,7 +353,7 @@ func (h *Holder) makeRoomFor(b *binding, bytes int64, now clock.Time) bool {
 	} else {
 		h.makeRoom(bytes, now)
 	}
-	h.shelveForRoom(b, bytes, now)
+	h.depositForRoom(b, bytes, now)
 	return h.free() >= bytes
 }
 

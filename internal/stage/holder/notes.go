@@ -1,10 +1,12 @@
 package holder
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/internal/wire/flow"
 	"fernhollow.example/baton/model"
 )
 
@@ -18,7 +20,7 @@ const maxNotesPerCopy = 256
 // keepNotes gives a binding the notes of some positions, from one on.
 func (h *Holder) keepNotes(b *binding, from int, notes []string) {
 	for i, note := range notes {
-		if from+i < b.firstToken() || !h.isLast() {
+		if from+i < b.tokensFrom || !h.isLast() {
 			continue
 		}
 		index := from + i - (b.prompt - 1)
@@ -53,18 +55,59 @@ func (b *binding) noteAt(position int) string {
 }
 
 // sendOutputs sends a reader the released outputs that it lacks, and reports whether its link is congested.
-// Only the newest can be a token that the owner waits for, so no other needs its note.
+// Each token that the owner may lack goes by itself, with its note.
 func (h *Holder) sendOutputs(b *binding, f *feed) (congested bool) {
 	if b.notes == nil {
 		return f.PumpWith(&b.log, h.sumsToSend(b), b.released)
 	}
-	newest := min(b.released, f.Credit) - 1
-	congested = f.Pump(&b.log, newest)
-	if f.Next() == newest {
-		wire.SendData(f.Link, &wire.Data{Pair: f.Pair(), From: newest, Count: 1}, append(slices.Clip(b.log.At(newest)), b.noteAt(newest)...))
-		f.Skip(1)
+	end := min(b.released, f.Credit)
+	if f.Pump(&b.log, min(end, b.notedFrom)) {
+		return true
 	}
-	return congested
+	for position := f.Next(); position < end; position++ {
+		bulk := position < end-1
+		if bulk && f.Link.Room() == 0 {
+			return true
+		}
+		wire.SendData(f.Link, &wire.Data{Pair: f.Pair(), From: position, Count: 1}, append(slices.Clip(b.log.At(position)), b.noteAt(position)...))
+		if f.Skip(1); bulk {
+			f.Link.SentBulk()
+		}
+	}
+	return false
+}
+
+// addNotes gives a transcript the notes that a binding has of its tokens: the first unbroken run of them.
+func (h *Holder) addNotes(t *wire.Transcript, b *binding) {
+	if b.noteBytes == 0 {
+		return
+	}
+	for place := t.From; place < t.End(); place++ {
+		note, ok := h.noteOf(b, place, t.Tokens[place-t.From])
+		switch {
+		case ok:
+			t.Notes = append(t.Notes, note)
+			t.NotesFrom = place + 1 - len(t.Notes)
+		case t.Notes != nil:
+			return
+		}
+	}
+}
+
+// noteOf returns the note of the token at a place in a binding's history, if the binding has it.
+func (h *Holder) noteOf(b *binding, place int, token model.Token) (note string, ok bool) {
+	if place > b.received() {
+		return "", false
+	}
+	sum := flow.Extend(b.inSums.at[place], binary.LittleEndian.AppendUint32(nil, token))
+	if index := place - b.prompt; index < len(b.inNotes) && b.inNotes[index].Sum == sum {
+		return b.inNotes[index].Text, true
+	}
+	position := place - 1
+	if !h.isLast() || position < max(b.tokensFrom, b.log.First()) || position >= b.log.Len() {
+		return "", false
+	}
+	return b.noteAt(position), binary.LittleEndian.Uint32(b.log.At(position)) == token
 }
 
 // appendNotes adds to a copy's payload the notes of the positions from one to another, if there are any.

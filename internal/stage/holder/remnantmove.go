@@ -9,7 +9,7 @@ import (
 	"fernhollow.example/baton/internal/wire"
 )
 
-// This file hands a draining holder's remnants to a peer, where a resume's search finds them. Waiting for
+// This file hands a draining holder's remnants and transcripts to a peer, where a resume's search finds them. Waiting for
 // them to expire would add half a minute to every drain, so it waits only for those that no peer has taken.
 
 // offerRemnants sends the heir those that it has not been offered. One that was declined waits until an heir is named again.
@@ -20,31 +20,39 @@ func (h *Holder) offerRemnants(now clock.Time) {
 	}
 	for i := range all.finished {
 		r := &all.finished[i]
-		if r.handedOn || !r.finished || r.declinedAt >= all.heirAt {
-			continue
-		}
-		s := h.links.Open(all.heir, now)
-		if s.Ended() || !h.mayCopy(s) {
+		if r.finished && !h.offer(&r.keeping, func() (*wire.Remnant, []byte) { return h.packRemnant(*r, now) }, now) {
 			return
 		}
-		if r.offeredTo != s {
-			r.offeredTo = s
-			h.sendRemnant(s, *r, now)
+	}
+	for _, t := range h.transcripts.list {
+		if !t.forgotten() && !h.offer(&t.keeping, func() (*wire.Remnant, []byte) { return h.packTranscript(t, now) }, now) {
+			return
 		}
 	}
+}
+
+// offer reports whether the link to the heir can take more. It leaves out results that are too large for a message.
+func (h *Holder) offer(k *keeping, pack func() (*wire.Remnant, []byte), now clock.Time) bool {
+	if k.handedOn || k.declinedAt >= h.remnants.heirAt {
+		return true
+	}
+	s := h.links.Open(h.remnants.heir, now)
+	if s.Ended() || !h.mayCopy(s) {
+		return false
+	}
+	if k.offeredTo != s {
+		k.offeredTo = s
+		if m, payload := pack(); m.Size(payload) <= MaxTransferBytes {
+			h.coder.SendWith(s, m, payload)
+			h.windowOf(s).sent += len(payload)
+		}
+	}
+	return true
 }
 
 func (r *remnants) hasHeir(now clock.Time) bool { return r.heir.Instance != 0 && r.mayGetHeir(now) }
 
 func (r *remnants) mayGetHeir(now clock.Time) bool { return now < r.heirAt+lingerTime }
-
-// sendRemnant leaves out one that is too large for a message.
-func (h *Holder) sendRemnant(s *link.Session, r remnant, now clock.Time) {
-	if m, payload := h.packRemnant(r, now); m.Size(payload) <= MaxTransferBytes {
-		h.coder.SendWith(s, m, payload)
-		h.windowOf(s).sent += len(payload)
-	}
-}
 
 // firstOwed is the first of the outputs that a resume may need.
 func (h *Holder) firstOwed(b *binding) int {
@@ -65,33 +73,30 @@ func (h *Holder) packRemnant(r remnant, now clock.Time) (*wire.Remnant, []byte) 
 	b.inSums.encode(payload[:sumBytes], 0)
 	b.logSums.encode(payload[sumBytes:2*sumBytes], 0)
 	b.log.CopyTo(payload[2*sumBytes:], first, length-first)
-	seen := b.seen
-	if length >= b.firstToken() { // it goes as the results of the earliest stream, and its checksums are mended at a takeover
-		seen = wire.Mark{Length: seen.Length - b.unread.positions}
-		if h.isLast() {
-			copy(payload[2*sumBytes+(b.prompt+seen.Length-1)*h.outBytes:], b.unread.outputs)
-		}
-	}
 	return &wire.Remnant{
 		Stage: h.config.Stage, Binding: b.id, Generation: b.generation, Earlier: b.earlier, AcceptedAt: b.acceptedAt,
-		Tag: b.tag, Prompt: b.prompt, Seen: seen, Stop: b.stop, Length: length, First: first, InNotes: b.inNotes, Makers: b.makers,
-		For: max(r.until-now, 0), FirmFor: max(r.firmUntil-now, 0), Cut: b.cut, Replaced: b.replaced || b.service.saved.left,
-	}, b.appendNotesFrom(payload, b.prompt+seen.Length-1, length)
+		Tag: b.tag, Prompt: b.prompt, Seen: b.seen, Length: length, First: first, InNotes: b.inNotes, Makers: b.makers,
+		For: max(r.until-now, 0), TokensFrom: b.tokensFrom, NoteBytes: b.noteBytes, Cut: b.cut, Replaced: b.replaced || b.service.saved.left,
+	}, b.appendNotesFrom(payload, b.tokensFrom, length)
+}
+
+func (h *Holder) packTranscript(t *transcript, now clock.Time) (*wire.Remnant, []byte) {
+	return &wire.Remnant{Stage: h.config.Stage, Binding: t.id, Tag: t.tag, For: max(t.until-now, 0), Cut: t.cut, AtRest: true}, t.Pack()
 }
 
 func (h *Holder) takeRemnant(s *link.Session, m *wire.Remnant, payload []byte, now clock.Time) error {
-	if m.Prompt < 1 || m.Length < max(m.First, 1) || m.Length > h.config.Spec.MaxPositions {
+	if !m.AtRest && (m.Prompt < 1 || m.Length < max(m.First, 1) || m.Length > h.config.Spec.MaxPositions) {
 		return codec.ErrMalformed
 	}
 	if m.Stage != h.config.Stage { // its outputs may have another size
 		return nil
 	}
-	answer := &wire.Inherited{Ref: wire.Ref{Binding: m.Binding}}
+	answer := &wire.Inherited{Ref: wire.Ref{Binding: m.Binding}, Tag: m.Tag}
 	if m.Binding = (wire.Key{m.Binding, h.links.Instance()}).Next(nil)[0]; m.Deposit {
 		return h.takeDeposit(m, payload, now)
 	}
 	m.Makers = withSender(m.Makers, s)
-	answer.Declined = h.draining || h.tainted(m.Makers) || !h.makeRoom(remnantOverhead+2*int64(len(payload)), now)
+	answer.Declined = h.draining || !m.AtRest && h.tainted(m.Makers) || !h.makeRoom(unpackedBytes(m, payload), now)
 	if !answer.Declined {
 		if err := h.unpackRemnant(m, payload, now); err != nil {
 			return err
@@ -101,16 +106,37 @@ func (h *Holder) takeRemnant(s *link.Session, m *wire.Remnant, payload []byte, n
 	return nil
 }
 
+// unpackedBytes is about the memory that some results will take.
+func unpackedBytes(m *wire.Remnant, payload []byte) int64 {
+	if m.AtRest {
+		return new(wire.Transcript).Bytes() + 2*int64(len(payload))
+	}
+	return remnantOverhead + 2*int64(len(payload))
+}
+
+func (h *Holder) unpackTranscript(m *wire.Remnant, payload []byte, now clock.Time) error {
+	until := now + min(m.For, wire.ResultsTime)
+	t := &transcript{keeping: keeping{since: until - wire.ResultsTime, until: until}, tag: m.Tag, id: m.Binding, cut: m.Cut}
+	err := t.Unpack(payload)
+	if err == nil {
+		h.keepTranscript(t)
+	}
+	return err
+}
+
 func (h *Holder) unpackRemnant(m *wire.Remnant, payload []byte, now clock.Time) error {
+	if m.AtRest {
+		return h.unpackTranscript(m, payload, now)
+	}
 	sumBytes := m.Length * wire.SumBytes
 	payload, notes, err := cutNotesAt(payload, 2*sumBytes+(m.Length-m.First)*h.outBytes, m.Length)
 	if err != nil {
 		return err
 	}
-	b := h.newBinding(&wire.Bind{Tag: m.Tag, Prompt: m.Prompt, Known: m.Length, Positions: m.Length})
+	b := h.newBinding(&wire.Bind{Tag: m.Tag, Prompt: m.Prompt, Known: m.Length, Positions: m.Length, NoteBytes: m.NoteBytes})
 	b.id, b.generation, b.earlier, b.acceptedAt, b.seen, b.makers = m.Binding, m.Generation, m.Earlier, m.AcceptedAt, m.Seen, m.Makers
 	b.in.Cursor, b.delivered, b.finished, b.retireUntil = m.Length, m.First, true, now+min(m.For, wire.ResultsTime)
-	b.firmUntil, b.cut, b.replaced, b.stop = now+m.FirmFor, m.Cut, m.Replaced, m.Stop
+	b.cut, b.replaced, b.tokensFrom = m.Cut, m.Replaced, m.TokensFrom
 	b.inSums.decode(payload[:sumBytes])
 	b.logSums.decode(payload[sumBytes : 2*sumBytes])
 	b.log.Skip(m.First)
@@ -121,13 +147,23 @@ func (h *Holder) unpackRemnant(m *wire.Remnant, payload []byte, now clock.Time) 
 	return nil
 }
 
-func (r *remnants) inherited(m *wire.Inherited, now clock.Time) {
-	for i := range r.finished {
-		if f := &r.finished[i]; !f.handedOn && f.id == m.Binding {
-			if f.handedOn = !m.Declined; m.Declined {
-				f.offeredTo, f.declinedAt = nil, now
-			}
+func (h *Holder) takeInherited(m *wire.Inherited, now clock.Time) {
+	for _, t := range h.transcripts.byTag[m.Tag] {
+		if t.id == m.Binding {
+			t.answered(m, now)
+			return
 		}
+	}
+	for i := range h.remnants.finished {
+		if r := &h.remnants.finished[i]; r.id == m.Binding {
+			r.answered(m, now)
+		}
+	}
+}
+
+func (k *keeping) answered(m *wire.Inherited, now clock.Time) {
+	if k.handedOn = k.handedOn || !m.Declined; !k.handedOn {
+		k.offeredTo, k.declinedAt = nil, now
 	}
 }
 
@@ -136,10 +172,8 @@ func (r *remnants) inherited(m *wire.Inherited, now clock.Time) {
 // that was cut, and only until its drain times out.
 func (h *Holder) awaitsResume(now clock.Time) bool {
 	all := &h.remnants
-	if all.shelf.reading() || len(all.shelf.list) > 0 && all.mayGetHeir(now) {
-		return true
-	}
-	return len(all.cut) > 0 || slices.ContainsFunc(all.finished, func(r remnant) bool {
-		return (!r.handedOn || !r.finished) && (r.recent(now) || all.mayGetHeir(now) || r.cut && !h.halting)
-	})
+	stays := func(k *keeping, cut bool) bool { return k.recent(now) || all.mayGetHeir(now) || cut && !h.halting }
+	return len(all.cut) > 0 ||
+		slices.ContainsFunc(all.finished, func(r remnant) bool { return (!r.handedOn || !r.finished) && stays(&r.keeping, r.cut) }) ||
+		slices.ContainsFunc(h.transcripts.list, func(t *transcript) bool { return !t.forgotten() && !t.handedOn && stays(&t.keeping, t.cut) })
 }

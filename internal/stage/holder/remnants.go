@@ -9,7 +9,7 @@ import (
 	"fernhollow.example/baton/internal/wire"
 )
 
-// This file keeps the results of an ended generation's steps for a resume, once its state has gone.
+// This file keeps the results of a generation that ended before it came to rest, as when its gateway died, once its state has gone.
 //
 // A remnant is a binding with only its checksums, the outputs that it had not delivered and, at the last
 // stage, its tokens. A resume takes it over as it would any stateless binding: it releases those outputs
@@ -18,20 +18,23 @@ import (
 const (
 	// remnantOverhead is about what a binding itself takes.
 	remnantOverhead = 2 << 10
-	// Results that no resume has come for at once keep one part in lateShare of the memory. Beyond
-	// that the oldest go to the store: see shelf.go.
-	lateShare = 64
+	// Results may take one part in resultsShare of the memory before they count against new work.
+	// If running work needs that too, they go to the gateways: see deposits.go.
+	resultsShare = 64
 )
 
-// remnant has beside its binding what searches go by, since thousands may wait.
+// remnant has beside its binding what the sweeps go by, since thousands may wait.
 type remnant struct {
 	*binding
-	tag                     wire.Tag
-	since, firmUntil, until clock.Time
-	late                    bool // past firmUntil
-	offeredTo               *link.Session
-	declinedAt              clock.Time // by a peer that had no room
-	handedOn                bool       // a peer has it too
+	keeping
+}
+
+// keeping is how long some results stay, and how far a drain has got with handing them on.
+type keeping struct {
+	since, until clock.Time
+	offeredTo    *link.Session
+	declinedAt   clock.Time // by a peer that had no room
+	handedOn     bool       // a peer has them too
 }
 
 // remnants are not among Holder.bindings. Their memory is claimed.
@@ -40,15 +43,12 @@ type remnants struct {
 	cut, finished []remnant
 	// bytes is all results that outlast their state, also of bindings that have yet to lose it. See countResults.
 	bytes int64
-	// lateBytes is those that count here instead, since they may go to the shelf.
-	lateBytes int64
-	shelf     shelf
 	// heir is the peer that an owner last named for them, at heirAt. Until one has, that is when the drain began.
 	heir   link.Peer
 	heirAt clock.Time
 }
 
-func (r remnant) recent(now clock.Time) bool { return now < r.since+lingerTime }
+func (k *keeping) recent(now clock.Time) bool { return now < k.since+lingerTime }
 
 // stopWaiting counts the streams as finished that no resume has come for in lingerTime.
 func (r *remnants) stopWaiting(now clock.Time) {
@@ -78,11 +78,14 @@ func (h *Holder) remnantBytes(b *binding) int64 {
 
 // Remnants is the number of ended generations of which the holder keeps only the results.
 func (h *Holder) Remnants() int {
-	return len(h.remnants.cut) + len(h.remnants.finished) + len(h.remnants.shelf.list)
+	return len(h.remnants.cut) + len(h.remnants.finished) + h.transcripts.count
 }
 
-// ResultBytes is as in wire.Report.Results.
+// ResultBytes is the memory of all that is kept only for resumes and absent owners.
 func (h *Holder) ResultBytes() int64 { return h.remnants.bytes }
+
+// committedResults is the part of that which no new work can have.
+func (h *Holder) committedResults() int64 { return max(h.remnants.bytes-h.capacity()/resultsShare, 0) }
 
 // shed frees a retired binding's state, and the rest too unless a resume may come for it.
 func (h *Holder) shed(b *binding, now clock.Time) {
@@ -118,7 +121,7 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 	if b.finished {
 		list = &r.finished
 	}
-	*list = append(*list, remnant{binding: b, tag: b.tag, since: b.retireUntil - wire.ResultsTime, firmUntil: b.firmUntil, until: b.retireUntil})
+	*list = append(*list, remnant{b, keeping{since: b.retireUntil - wire.ResultsTime, until: b.retireUntil}})
 }
 
 // ran is how far a binding had computed when it handed over, and how far its outputs had surely been delivered.
@@ -126,7 +129,7 @@ type ran struct{ length, delivered int }
 
 // outrunsHeir reports whether a binding is a copy that ran the steps itself, and whose heir has sent it no later result.
 func (b *binding) outrunsHeir() bool {
-	return b.role == wire.Copying && b.hasCursor && b.ran.length > 0 && b.computed() <= b.ran.length
+	return b.role == wire.Copying && b.hasCursor && !b.atRest && b.ran.length > 0 && b.computed() <= b.ran.length
 }
 
 // dropButResults ends a binding, and keeps the results that its heir may lack.
@@ -143,21 +146,10 @@ func (h *Holder) dropButResults(b *binding, now clock.Time) {
 
 // hasResults reports whether a retired binding has any that a resume could use, or is computing its first.
 func (b *binding) hasResults() bool {
-	if b.role != wire.Current || b.isSpentVictim(b.seen.Length) {
+	if b.role != wire.Current || b.atRest || b.isSpentVictim(b.prompt+b.seen.Length) {
 		return false
 	}
 	return (b.log.Len() > 0 || b.stepping) && !b.loading()
-}
-
-// eachRemnant visits those of a completion.
-func (h *Holder) eachRemnant(tag wire.Tag, visit func(*binding)) {
-	for _, list := range [][]remnant{h.remnants.cut, h.remnants.finished} {
-		for i := range list {
-			if list[i].tag == tag {
-				visit(list[i].binding)
-			}
-		}
-	}
 }
 
 // takeRemnants makes bindings again of those that match, and passes them on.
@@ -166,9 +158,6 @@ func (h *Holder) takeRemnants(matches func(remnant) bool, take func(*binding)) {
 		*list = slices.DeleteFunc(*list, func(r remnant) bool {
 			if !matches(r) {
 				return false
-			}
-			if r.late {
-				h.remnants.lateBytes -= r.claimed
 			}
 			h.relist(r.binding)
 			take(r.binding)
@@ -189,12 +178,5 @@ func (h *Holder) revive(b *binding, m *wire.Bind) {
 
 func (h *Holder) expireRemnants(by, now clock.Time) {
 	h.takeRemnants(func(r remnant) bool { return r.until <= by }, func(b *binding) { h.drop(b, now) })
-	h.dropShelved(by, now)
-	for i := range h.remnants.finished {
-		if r := &h.remnants.finished[i]; !r.late && now >= r.firmUntil {
-			h.memory.retry = true
-			h.countResults(r.binding, 0)
-			r.late, h.remnants.lateBytes = true, h.remnants.lateBytes+r.claimed
-		}
-	}
+	h.expireTranscripts(by)
 }

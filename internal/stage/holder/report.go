@@ -145,7 +145,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Batch.Live, report.Batch.Reserved = h.memory.batch.live, h.memory.batch.reserved
 	report.Batch.Extras = h.memory.batch.extras.Weight(h.config.Spec, h.config.Stage)
 	report.Read = h.readPace
-	report.Results = h.remnants.bytes + h.memory.batch.unsent
+	report.Results = h.committedResults() + h.memory.batch.unsent
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining
 	report.Halting, report.Lapsing = h.halting, h.links.NearlyLapsed(now)
 	report.Extras, report.Longest = r.extras.Weight(h.config.Spec, h.config.Stage), r.longest

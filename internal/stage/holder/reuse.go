@@ -7,17 +7,15 @@ import (
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
-	"fernhollow.example/baton/internal/wire/flow"
-	"fernhollow.example/baton/model"
 )
 
 // This file gives a resumed request the binding that its earlier generation had here.
 //
 // The binding itself changes hands, so a call in flight ends as it would have, and no state is copied.
-// It may have more positions than the client has vouched for. Its cursor goes back to the client's,
-// it reads those inputs again, and it releases each output only once the same input has come. So a
-// token still depends on every stage having checked its source. A standby's cursor goes back too. Its
-// source's checksums bring it forward, or else its inputs once it has taken over.
+// It may have more positions than the client has tokens for. Its cursor goes back to the client's, and it releases
+// each output only once the same input has come again. So a token still depends on every stage having checked its
+// source. The owner has those inputs from a transcript, so they all come in one pass. A standby's cursor goes back too.
+// Its source's checksums bring it forward, or else its inputs once it has taken over.
 
 // earlierSelf returns the binding that a Bind takes over, or nil.
 func (h *Holder) earlierSelf(m *wire.Bind) *binding {
@@ -48,10 +46,10 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 		own := m.Role == wire.Current && b.acceptedAt == m.AcceptedAt
 		earlier := b.generation != m.Generation && (m.Newest || own || b.continues(m.Earlier))
 		demoted := m.Earlier == m.Generation && b.generation == m.Generation && b.yielded && !b.stateless
-		if !earlier && !demoted || !b.canGive(m) || b.refills != nil {
+		if !earlier && !demoted || b.refills != nil || !h.canGive(b, m) {
 			return
 		}
-		if b.isSpentVictim(m.Seen.Length) || b.replaced && m.Role == wire.Copying {
+		if b.isSpentVictim(b.knownTo(m)) || b.replaced && m.Role == wire.Copying {
 			return
 		}
 		if best == nil || cmp.Or(b.spares(m)-best.spares(m), cmp.Compare(best.rank(), b.rank()), b.begun()-best.begun()) > 0 {
@@ -69,8 +67,11 @@ func (b *binding) spares(m *wire.Bind) int {
 	if m.Role != wire.Current {
 		return 0
 	}
-	return max(b.begun()-(b.prompt+m.Seen.Length-1), 0)
+	return max(b.begun()-(b.knownTo(m)-1), 0)
 }
+
+// knownTo is the length of the history that a Bind's owner has.
+func (b *binding) knownTo(m *wire.Bind) int { return max(m.Known, b.prompt+m.Seen.Length) }
 
 // rank is a binding's role as a source of results. One that was replaced is no better than a copy of its heir.
 func (b *binding) rank() wire.Role {
@@ -88,8 +89,7 @@ func (b *binding) continues(generation uint64) bool {
 func (h *Holder) locate(o *owner, m *wire.Locate, now clock.Time) {
 	reply := wire.Located{Number: m.Number}
 	for _, q := range m.Questions {
-		has := len(h.resumes.bindings[q.Tag])+h.remnants.shelf.byTag[q.Tag] > 0
-		if a := h.answer(o, &q, has, now); a.Length > 0 || a.Pending || a.Superseded || a.Rank != q.Rank {
+		if a := h.answer(o, &q, now); a.Length > 0 || a.Transcribed || a.Superseded || a.Rank != q.Rank {
 			reply.Answers = append(reply.Answers, a)
 		}
 	}
@@ -98,18 +98,24 @@ func (h *Holder) locate(o *owner, m *wire.Locate, now clock.Time) {
 }
 
 // answer takes what it finds from its owner, which might otherwise move it, or go on with it, before the resume's Bind comes.
-func (h *Holder) answer(o *owner, m *wire.Question, has bool, now clock.Time) wire.Answer {
+func (h *Holder) answer(o *owner, m *wire.Question, now clock.Time) wire.Answer {
 	answer := wire.Answer{Generation: m.Generation}
 	resume := &wire.Bind{
-		Generation: m.Generation, Earlier: m.Earlier, Tag: m.Tag, Seen: wire.Mark{Length: m.Seen},
+		Generation: m.Generation, Earlier: m.Earlier, Tag: m.Tag, Seen: m.Seen, Known: m.Known,
 		Newest: true, Resumes: m.AcceptedAt != 0, AcceptedAt: m.AcceptedAt, Rank: m.Rank,
 	}
 	answer.Rank, answer.Superseded = h.noteStream(o, resume, true, now)
-	if !has || answer.Superseded || answer.Rank != m.Rank {
+	if answer.Superseded || answer.Rank != m.Rank {
 		return answer
 	}
-	answer.Pending = !h.unshelve(m.Tag, m.Seen, 0, now)
-	if b := h.furthest(resume); b != nil && !answer.Pending {
+	answer.Transcribed = len(h.transcripts.byTag[m.Tag]) > 0
+	h.sendTranscripts(o, m.Generation, m.Tag, m.Known, now)
+	for _, b := range h.resumes.bindings[m.Tag] {
+		if b.generation != m.Generation || b.inherited > 0 { // the resume's own Bind may have come first
+			h.sendTokens(o, m.Generation, b, m.Known)
+		}
+	}
+	if b := h.furthest(resume); b != nil {
 		answer.Role, answer.Length = b.role, b.begun()
 		h.cutOff(b, now)
 		for _, other := range slices.Clone(h.resumes.bindings[m.Tag]) { // the best may be from before a move, and its stream may have come back
@@ -152,9 +158,10 @@ func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 	b.tenure = tenure{}
 }
 
-// takeOver starts a detached binding in its new generation. The earlier one had blanked some outputs,
+// takeOver starts a detached binding in its new generation. The earlier one had its first token at a position,
 // and named says that it is the one in the Bind.
-func (h *Holder) takeOver(b *binding, m *wire.Bind, blanked int, named bool, now clock.Time) {
+func (h *Holder) takeOver(b *binding, m *wire.Bind, firstToken int, named bool, now clock.Time) {
+	h.moveFirstToken(b, firstToken)
 	if b.role == wire.Copying {
 		b.dropInputs()
 	}
@@ -168,7 +175,6 @@ func (h *Holder) takeOver(b *binding, m *wire.Bind, blanked int, named bool, now
 	b.in.Cursor = min(b.in.Cursor, b.known-1) // a standby vouches for no more than it has compared
 	b.presumed = b.in.Cursor > b.prompt
 	b.cold = b.cold && b.log.Len() == 0 && b.fetched == 0
-	h.reblank(b, blanked)
 	b.inherited = b.computed()
 	h.settleSpent(b)
 	h.noteInherited(b, wire.Reused{Earlier: named}, now)
@@ -177,9 +183,6 @@ func (h *Holder) takeOver(b *binding, m *wire.Bind, blanked int, named bool, now
 
 // noteInherited tells the owner and the record what a binding has taken over.
 func (h *Holder) noteInherited(b *binding, m wire.Reused, now clock.Time) {
-	if b.role == wire.Current {
-		h.startReturningNotes(b)
-	}
 	h.noteReuse(b, &m, now)
 	if h.config.Audit != nil {
 		for from, to := 0, max(min(b.in.Cursor, b.log.Len()), 1); to <= b.log.Len(); from, to = to, to+1 {
@@ -194,20 +197,6 @@ func (b *binding) dropInputs() {
 	b.inputs.clear()
 	b.inSums.truncate(length)
 	b.in.Cursor = min(b.in.Cursor, length)
-}
-
-// maxFollowed keeps a wire.Reused within the size of a message.
-const maxFollowed = 1 << 18
-
-// followed is for a wire.Reused. At every stage of an inexact model, the checksums of the inputs are those of the tokens.
-func (h *Holder) followed(b *binding) (after uint32, tokens []model.Token) {
-	if !h.config.Spec.Inexact || b.received() <= b.known {
-		return 0, nil
-	}
-	for position := b.known; position < min(b.received(), b.known+maxFollowed); position++ {
-		tokens = append(tokens, flow.Appended(b.inSums.at[position], b.inSums.at[position+1]))
-	}
-	return b.inSums.at[b.known], tokens
 }
 
 // received is the number of inputs that the binding has had, in any generation.

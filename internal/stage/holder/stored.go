@@ -106,8 +106,7 @@ func (h *Holder) noteReuse(b *binding, m *wire.Reused, now clock.Time) {
 	}
 	switch b.role {
 	case wire.Current:
-		m.After, m.Followed = h.followed(b)
-		m.Stateless, m.Stop = b.stateless, b.stop
+		m.Stateless = b.stateless
 		h.coder.Send(b.owner.link, m)
 	case wire.Copying: // it matters only once the copy has taken over
 		h.coder.SendLater(b.owner.link, m)
@@ -218,7 +217,6 @@ func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
 	}
 	b.pacedLoad = b.pacedLoad && b.loading()
 	if h.copiesLog {
-		h.blank(b, parts.log, t.start)
 		b.log.Append(parts.log, t.count)
 		h.sumOutputs(b, parts.log)
 	} else {

@@ -49,6 +49,11 @@ func sumAfter(before uint32, sums, records []byte) uint32 {
 
 // sumOutputs extends the checksums of a binding's log over some new outputs.
 func (h *Holder) sumOutputs(b *binding, outputs []byte) {
+	// Nobody reads the last stage's outputs below the first token. The model may have left anything there.
+	for unread := b.firstToken() - (len(b.logSums.at) - 1); unread > 0 && len(outputs) > 0 && h.isLast(); unread-- {
+		b.logSums.push(0)
+		outputs = outputs[h.outBytes:]
+	}
 	if !h.sumsTokens {
 		b.logSums.extend(outputs, h.outBytes)
 		return

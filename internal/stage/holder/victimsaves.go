@@ -132,8 +132,8 @@ func (h *Holder) dropHollowCopies(now clock.Time) {
 
 func (b *binding) isSavedVictim() bool { return b.service.saveUntil != 0 }
 
-// isSpentVictim reports whether a binding was preempted or replaced, and a resume with some tokens needs none of its results.
+// isSpentVictim reports whether a binding was preempted or replaced, and a resume with a history of some length needs none of its results.
 // The generation's next launch or its heir has the state, and is the one to take over.
-func (b *binding) isSpentVictim(seen int) bool {
-	return (b.service.saved.left || b.replaced) && b.computed() < b.prompt+seen
+func (b *binding) isSpentVictim(known int) bool {
+	return (b.service.saved.left || b.replaced) && b.computed() < known
 }

@@ -27,7 +27,7 @@ type remains struct {
 	streamed    bool       // its client had a token of it
 	brought     int
 	accepted    int32 // by the owner
-	known int32 // the history that it began with
+	known       int32 // the history that it began with
 	// hungUp means that its client left it, though perhaps only as it completed.
 	hungUp bool
 	// leftResults means that its holders had to keep them: it could be resumed, or its owner never said.
