@@ -207,6 +207,7 @@ type Answer struct {
 	Superseded bool
 	// Transcribed means that the holder has a [Transcript] of the completion.
 	Transcribed bool
+	Stateless   bool // as in [Reused]
 }
 
 func (m *Answer) fields(c *codec.Codec) {
@@ -214,7 +215,7 @@ func (m *Answer) fields(c *codec.Codec) {
 	c.Byte((*uint8)(&m.Role))
 	c.Count(&m.Length)
 	c.Uint64(&m.Rank)
-	c.Flags(&m.Superseded, &m.Transcribed)
+	c.Flags(&m.Superseded, &m.Transcribed, &m.Stateless)
 }
 
 // Advanced says how far a binding has got in a long prompt or rebuild. It comes every AdvancedEvery, and

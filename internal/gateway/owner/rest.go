@@ -38,7 +38,7 @@ func (g *Generation) mayRest() bool {
 
 func (o *Owner) beginRest(g *Generation, now clock.Time) {
 	g.rest = &rest{until: now + restLimit, billed: -1}
-	if g.Length() == g.prompt {
+	if !g.HasTokens() {
 		g.rest.billed = g.in.Cursor
 	}
 	o.counts.Cancelled++
@@ -67,7 +67,7 @@ func (g *Generation) atRest() bool {
 		return false
 	}
 	passed := g.passed()
-	if g.Length() > g.prompt { // a token is made of all positions before it
+	if g.HasTokens() { // a token is made of all positions before it
 		passed = max(passed, g.Length()-1)
 	}
 	switch first := g.slots[0].current; {

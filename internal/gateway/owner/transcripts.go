@@ -26,6 +26,9 @@ type ending struct {
 	endOfText bool
 }
 
+// HasTokens reports whether the history has any beyond the prompt.
+func (g *Generation) HasTokens() bool { return g.Length() > g.prompt }
+
 // lastLength is the history's length when the generation is complete.
 func (g *Generation) lastLength() int {
 	if g.ending.length > 0 {

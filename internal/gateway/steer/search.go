@@ -24,12 +24,12 @@ const guestPatience = 3 * time.Second
 // search is the questions of one generation, on one route.
 type search struct {
 	generation *owner.Generation
-	// lost has the stages whose first holder has declined or gone, and best the best answer so far for each stage.
-	lost  map[int]bool
-	best  map[int]located
-	asked []*question // by stage, or nil
-	scout *scout      // nil for a resume
-	again bool        // some answer may be out of date
+	// lost has the stages whose first holder has declined or gone.
+	lost    map[int]bool
+	answers []located   // of the holders that have something
+	asked   []*question // by stage, or nil
+	scout   *scout      // nil for a resume
+	again   bool        // some answer may be out of date
 	// missed means that some holder has left without answering. See noteUnanswered.
 	missed bool
 	atHome bool // see stayedAtHome
@@ -86,13 +86,18 @@ func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
 
 // found has the best holder, or nil, for each stage that is lost, or that has run more steps elsewhere.
 func (pending *search) found() map[int]*owner.Peer {
-	g, found := pending.generation, map[int]*owner.Peer{}
-	for stage := range pending.lost {
-		found[stage] = pending.best[stage].at
+	g, found, best := pending.generation, map[int]*owner.Peer{}, map[int]located{}
+	for _, a := range pending.answers {
+		if other, known := best[a.at.Stage]; !isSpent(g, a.Answer) && (!known || isBetter(g, a.Answer, other.Answer)) {
+			best[a.at.Stage] = a
+		}
 	}
-	for stage, best := range pending.best {
-		if pending.knowsResults(stage) && isBetter(g, best.Answer, wire.Answer{Role: wire.Current, Length: g.Results(stage)}) {
-			found[stage] = best.at
+	for stage := range pending.lost {
+		found[stage] = best[stage].at
+	}
+	for stage, a := range best {
+		if pending.knowsResults(stage) && isBetter(g, a.Answer, wire.Answer{Role: wire.Current, Length: g.Results(stage)}) {
+			found[stage] = a.at
 		}
 	}
 	return found
@@ -117,6 +122,11 @@ func (s *Gateway) missesGuest(g *owner.Generation, stage int) bool {
 	return !known && s.tickedAt-planOf(g).launchedAt < guestPatience
 }
 
+// isSpent reports whether an answer has neither state nor a result that the history's tokens do not stand for.
+func isSpent(g *owner.Generation, a wire.Answer) bool {
+	return a.Stateless && a.Length < g.Length() && g.HasTokens()
+}
+
 // isBetter goes first by the steps that an answer spares a resume. A copy may spare more than a holder that was given up earlier.
 func isBetter(g *owner.Generation, a, than wire.Answer) bool {
 	seen := g.Length() - 1
@@ -125,7 +135,7 @@ func isBetter(g *owner.Generation, a, than wire.Answer) bool {
 
 func (s *Gateway) searchOf(g *owner.Generation) *search {
 	if s.searches[g.ID()] == nil {
-		s.searches[g.ID()] = &search{generation: g, lost: map[int]bool{}, best: map[int]located{}, asked: make([]*question, s.config.Spec.Stages)}
+		s.searches[g.ID()] = &search{generation: g, lost: map[int]bool{}, asked: make([]*question, s.config.Spec.Stages)}
 		s.searches[g.ID()].atHome = s.stayedAtHome(g.Earlier())
 	}
 	return s.searches[g.ID()]
@@ -184,8 +194,6 @@ func (s *Gateway) takeAnswer(p *owner.Peer, m *wire.Answer, now clock.Time) {
 		if m.Role == wire.Copying {
 			s.noteFoundCopy(g, holderOf(p), m.Length)
 		}
-		if best := pending.best[p.Stage]; best.Length == 0 || isBetter(g, *m, best.Answer) {
-			pending.best[p.Stage] = located{*m, p}
-		}
+		pending.answers = append(pending.answers, located{*m, p})
 	}
 }

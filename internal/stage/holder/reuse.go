@@ -116,7 +116,7 @@ func (h *Holder) answer(o *owner, m *wire.Question, now clock.Time) wire.Answer 
 		}
 	}
 	if b := h.furthest(resume); b != nil {
-		answer.Role, answer.Length = b.role, b.begun()
+		answer.Role, answer.Length, answer.Stateless = b.role, b.begun(), b.stateless
 		h.cutOff(b, now)
 		for _, other := range slices.Clone(h.resumes.bindings[m.Tag]) { // the best may be from before a move, and its stream may have come back
 			if other.acceptedAt != m.AcceptedAt && other.refills == nil {

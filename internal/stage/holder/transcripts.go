@@ -105,6 +105,9 @@ func (h *Holder) expireTranscripts(by clock.Time) {
 // and it may end before it has a binding here, so their time starts anew.
 func (h *Holder) sendTranscripts(o *owner, generation uint64, tag wire.Tag, known int, now clock.Time) {
 	for _, t := range h.transcripts.byTag[tag] {
+		if known >= t.From { // a drain need not wait for the resume any more
+			t.since, t.cut = now-lingerTime, false
+		}
 		if h.sendTranscript(o, generation, &t.Transcript, known) {
 			t.until, t.handedOn, t.offeredTo = now+wire.ResultsTime, false, nil
 		}

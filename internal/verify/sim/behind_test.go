@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // A proxy has resumed the stream twice, and its client has heard nothing since before the first time.
@@ -52,7 +51,7 @@ func (s *script) replaceHolders(c *client) {
 	s.runFor(10 * time.Second)
 }
 
-func TestKnownAResumeThatIsBehindAnotherMissesAStageThatHasMoved(t *testing.T) {
+func TestAResumeThatIsBehindAnotherFindsAStageThatHasMoved(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, oneStage, replicas(2))
 	c := s.resumable(2000)
@@ -67,5 +66,5 @@ func TestKnownAResumeThatIsBehindAnotherMissesAStageThatHasMoved(t *testing.T) {
 	since := len(s.record) - 200
 	c.connect()
 	s.awaitTokens(c, 150)
-	known.Fails(t, "retry-behind-moved-resume-redoes-steps", atMost("steps of the heir that ran again", s.stepsAgainSince(since), 0))
+	expectNil(t, atMost("steps of the heir that ran again", s.stepsAgainSince(since), 0))
 }

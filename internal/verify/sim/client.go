@@ -308,7 +308,10 @@ func (c *client) couldLend(to *client, positions int) bool {
 
 func (s *stream) Reused(positions, found int) {
 	c := s.client
-	switch c.reused, c.found = positions, found; {
+	if c.reused, c.found = positions, found; positions >= len(c.request.Prompt)+c.resumedFrom { // it has followed a transcript
+		positions = found
+	}
+	switch {
 	case positions == 0 || len(c.generations) > 1: // it may have found its own state
 	case !slices.ContainsFunc(c.world.clients, func(other *client) bool { return other.couldLend(c, positions) }):
 		c.world.problem("client %d reused %d positions, and its key had stored none that begin so", c.number, positions)

@@ -90,26 +90,33 @@ func TestAResumeTakesDepositedResultsAlong(t *testing.T) {
 	s.expectNoRepeat(c, "at the second successor")
 }
 
-// A stay of 5 s for the stream's resume, and then its successor's hung call, take the wait past the limit.
-func TestKnownAHaltAndAHungCallStallAResumableStream(t *testing.T) {
+// haltAndHang has the only replica of the middle stage halt, and its successor hang in a call. It returns the stream's ending.
+func haltAndHang(t *testing.T, stages int, resumable bool) error {
+	t.Helper()
+	s := newScript(t, replicas(1), func(s *setup) { s.stages = stages })
+	c := s.newClient(0, 20, 200)
+	c.request.Resumable = resumable
+	s.awaitTokens(c, 5)
+	leaving := s.next(record.Stepped, stages/2).by
+	leaving.drainWithin(time.Millisecond)
+	s.await("its exit", func() bool { return leaving.dead })
+	s.rival(leaving).engine.hangsNext = true
+	s.awaitClients()
+	s.expect(len(s.hangs) == 1 && len(s.problems) == 0, "%d calls hung: %q", len(s.hangs), s.problems)
+	return c.err
+}
+
+func TestAHaltAndAHungCallStallNoStream(t *testing.T) {
 	t.Parallel()
-	for _, resumable := range []bool{false, true} {
-		s := newScript(t, replicas(1))
-		c := s.newClient(0, 20, 200)
-		c.request.Resumable = resumable
-		s.awaitTokens(c, 5)
-		leaving := s.next(record.Stepped, 1).by
-		leaving.drainWithin(time.Millisecond)
-		s.await("its exit", func() bool { return leaving.dead })
-		s.rival(leaving).engine.hangsNext = true
-		s.awaitClients()
-		s.expect(len(s.hangs) == 1 && len(s.problems) == 0, "%d calls hung: %q", len(s.hangs), s.problems)
-		if resumable {
-			known.Fails(t, "halt-and-hung-call-stall", c.err)
-		} else {
-			expectNil(t, c.err)
-		}
-	}
+	expectNil(t, haltAndHang(t, 3, true))
+	expectNil(t, haltAndHang(t, 3, false))
+	expectNil(t, haltAndHang(t, 1, false))
+}
+
+// No other stage has the tokens, so it stays 5 s in case the gateways restart. With the hung call, that passes the limit.
+func TestKnownAHaltOfAllStagesAndAHungCallStallAResumableStream(t *testing.T) {
+	t.Parallel()
+	known.Fails(t, "halt-and-hung-call-stall", haltAndHang(t, 1, true))
 }
 
 // stepsAgainAfterAHaltInAPrompt has a client hang up while the first stage is far ahead of the second, with outputs of 8 KiB.
@@ -153,18 +160,22 @@ func TestAHaltStaysForResultsThatAreTooLargeToLeave(t *testing.T) {
 	expectNil(t, atMost("steps that ran again", stepsAgainAfterAHaltInAPrompt(t, 600, 2*time.Second), 0))
 }
 
-func TestKnownAHaltWithNoPeerLosesLargeResults(t *testing.T) {
+func TestAHaltWithNoPeerLosesNoLargeResults(t *testing.T) {
 	t.Parallel()
 	expectNil(t, atMost("steps of a short prompt that ran again", stepsAgainAfterAHaltInAPrompt(t, 100, 7*time.Second), 0))
-	known.Fails(t, "halt-loses-large-results", atMost("steps that ran again", stepsAgainAfterAHaltInAPrompt(t, 600, 7*time.Second), 0))
+	expectNil(t, atMost("steps that ran again", stepsAgainAfterAHaltInAPrompt(t, 600, 7*time.Second), 0))
 }
 
 // A search finds the results, and its resume goes elsewhere.
 func TestASearchHoldsADrainOnlyWhileItsResumeMayCome(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, oneStage, replicas(2))
-	c := finishUnheard(s)
+	c := s.resumable(200)
+	s.next(record.Stepped, 0)
+	unheard := c.stream.generation
+	c.stream = nil
 	gateway, leaving := s.gateway(), s.pick(func(p *process) bool { return s.count(record.Stepped, p) > 0 })
+	gateway.turn(func(now clock.Time) { gateway.owner.Cancel(unheard, nil, now) }) // in a step, so it leaves more than a transcript
 	s.runFor(time.Second)
 	gateway.turn(func(now clock.Time) {
 		scout := gateway.owner.Scout(c.request.Tag, now)

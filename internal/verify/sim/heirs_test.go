@@ -47,7 +47,8 @@ func TestTheHeirOfAResumeRedoesNoStep(t *testing.T) {
 						s.kill(peer)
 					}
 					since := len(s.record)
-					s.expect(c.stream.generation.Length() < passed, "the resume has already passed the %d earlier positions", passed)
+					length := c.stream.generation.Length() // only another stage can have told it the tokens
+					s.expect(length < passed == (stages == 1), "the resume has a history of %d, and %d positions had passed", length, passed)
 					s.finish()
 					again := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == record.Stepped && e.Stage == stage && e.From < passed })
 					s.expect(!again, "steps ran again whose results the holder had")
@@ -75,7 +76,9 @@ func TestAnHeirTakesNoResultsOfAnotherHistory(t *testing.T) {
 					c.connect()
 					peer := s.next(record.Stepped, stage).by
 					wake()
-					s.awaitTokens(c, tokens)
+					g := c.stream.generation // its standbys give some tokens of the first history
+					fork := max(g.Length(), g.Results(stages-1)+1)
+					s.await("new tokens", func() bool { return g.Length() >= fork+tokens })
 					s.kill(peer)
 					s.finish()
 					if stage < stages-1 && tokens > 1 { // what its reader has consumed shows the fork at once

@@ -86,7 +86,7 @@ var memoryMutants = []policyMutant{
 		{"stage/holder/preemption.go", "h.reofferRebuilds(now)", ""},
 	}},
 	{"a resume finds a victim's state", "TestOverfilledFleetsKeepThePromise", []patch{
-		{"stage/holder/reuse.go", "b.isSpentVictim(m.Seen.Length)", "false"},
+		{"stage/holder/reuse.go", "b.isSpentVictim(b.knownTo(m))", "false"},
 	}},
 	{"a resume behind a victim learns its names", "TestAPreemptedStreamOutlastsItsGateway", []patch{
 		{"stage/holder/savednames.go", "if len(saved.keys) == 0 ||", "if true ||"},

@@ -14,8 +14,8 @@ var redoMutants = []policyMutant{
 	{"deposits go with a resume", "TestAResumeTakesDepositedResultsAlong", []patch{
 		{"gateway/owner/binding.go", "o.giveDeposits(g, p, m.Limit, now)", ""},
 	}},
-	{"a search waits for the shelf", "TestAFloodOfHangUpsGoesToTheDiskOrIsRefused", []patch{
-		{"gateway/steer/search.go", "pending.again = true", ""},
+	{"a cut stream comes to rest", "TestAFloodOfHangUpsGetsNoRequestRefused", []patch{
+		{"gateway/owner/verbs.go", "case hungUp && g.mayRest():", "case false:"},
 	}},
 	{"a stream that starts again searches", "TestAStreamThatStartsAgainFindsItsResults", []patch{
 		{"gateway/owner/owner.go", "g.seekAgain()", ""},

@@ -116,7 +116,7 @@ func TestAFullHolderGivesAResumeItsResults(t *testing.T) {
 	s.expect(redone == 0, "measured: %d steps ran again", redone)
 }
 
-func TestTheResultsOfManyHangUpsMakeWayWithinTenSeconds(t *testing.T) {
+func TestTheResultsOfManyHangUpsLeaveRoomForALargeRequest(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, replicas(1), func(s *setup) { s.stages, s.memory, s.stateBytes, s.cost = 1, 256<<10, 256, 10*time.Microsecond })
 	for range 50 {
@@ -124,7 +124,7 @@ func TestTheResultsOfManyHangUpsMakeWayWithinTenSeconds(t *testing.T) {
 		s.runFor(10 * time.Millisecond)
 	}
 	kept := s.firstStage().holder.ResultBytes()
-	s.expect(kept > 128<<10, "their results take only %d bytes", kept)
+	s.expect(kept > 0 && kept < 20<<10, "their results take %d bytes", kept)
 	s.runFor(freeLimit)
 	c := s.send(0, owner.Request{Prompt: randomPrompt(s.random, 750), MaxTokens: 2})
 	s.expect(s.runUntil(time.Second, func() bool { return c.done }), "measured: a large request still waits")

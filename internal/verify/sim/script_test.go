@@ -20,6 +20,7 @@ type script struct {
 	t         *testing.T
 	record    []recorded
 	exposures exposures
+	rests     rests
 }
 
 type recorded struct {
@@ -49,7 +50,9 @@ func newSeededScript(t *testing.T, seed uint64, change ...func(*setup)) *script 
 	}
 	s := &script{world: newWorld(config, rand.New(rand.NewPCG(seed, 1)), tracer()), t: t}
 	s.watch = func(p *process, e *record.Event) {
-		s.record = append(s.record, recorded{*e, p})
+		for _, e := range s.rests.rename(*e) {
+			s.record = append(s.record, recorded{e, p})
+		}
 		s.exposures.note(p, e)
 	}
 	s.warmUp()

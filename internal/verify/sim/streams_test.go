@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 )
@@ -17,8 +18,14 @@ func twoGateways(s *setup) { s.gateways = 2 }
 
 func (s *script) expectEachStepOnce(c *client) {
 	s.t.Helper()
-	f := s.verdict()
-	s.expect(c.err == nil && f.Steps == s.stages*c.positions(), "%d steps ran, want %d; it ended with %v", f.Steps, s.stages*c.positions(), c.err)
+	s.verdict()
+	steps := 0
+	for _, e := range s.record {
+		if e.Kind == record.Stepped {
+			steps += e.Count
+		}
+	}
+	s.expect(c.err == nil && steps == s.stages*c.positions(), "%d steps ran, want %d; it ended with %v", steps, s.stages*c.positions(), c.err)
 }
 
 // The old gateway wakes without its name, and launches its stream again before it hears the hang-up.

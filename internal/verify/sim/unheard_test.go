@@ -8,7 +8,6 @@ import (
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // These tests are of a client that stops hearing its stream shortly before a handover.
@@ -108,24 +107,28 @@ func stepsAgainAfterTheBestHolderIsLost(t *testing.T, seed uint64, drains bool) 
 		old.drain()
 	}
 	s.awaitRightAnswer(c)
+	rebuildsTo := 0
 	for _, e := range s.record[since:] {
+		if e.Kind == record.Followed { // the positions before a known token are rebuilds
+			rebuildsTo = max(rebuildsTo, e.Count-1)
+		}
 		if e.Kind == record.Stepped && e.Generation != c.generations[0] {
-			again += max(min(e.From+e.Count, ran)-e.From, 0)
+			again += max(min(e.From+e.Count, ran)-max(e.From, rebuildsTo), 0)
 		}
 	}
 	return again
 }
 
-func TestAResumeTurnsToTheSecondBestResults(t *testing.T) {
+func TestAResumeKeepsTheTokensOfAHolderThatIsThenLost(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
 		expectNil(t, atMost("steps that ran again", stepsAgainAfterTheBestHolderIsLost(t, seed, false), 0))
 	}
 }
 
-func TestKnownAResumePassesOverTheResultsOfADrainingHolder(t *testing.T) {
+func TestAResumeNeedsNoResultsOfADrainingHolder(t *testing.T) {
 	t.Parallel()
-	known.Fails(t, "lost-heir-hides-drained-results", atMost("steps that ran again", stepsAgainAfterTheBestHolderIsLost(t, 1, true), 0))
+	expectNil(t, atMost("steps that ran again", stepsAgainAfterTheBestHolderIsLost(t, 1, true), 0))
 }
 
 // The gateway's link to the holder is dead. That drains, and hands the results to a peer which has answered already.

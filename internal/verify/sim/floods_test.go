@@ -9,7 +9,6 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // These tests are of one rule: a stage that lacks memory drops no result.
@@ -85,7 +84,7 @@ func (s *script) replaceStages(timeout time.Duration) {
 	}
 }
 
-// floodWithOutputs leaves the first stage more outputs than its memory holds, for prompts that the second never read.
+// floodWithOutputs cuts prompts that the second stage has hardly read. Their outputs at the first are more than its memory holds.
 // It returns the first client, and how many were refused.
 func (s *script) floodWithOutputs() (first *client, refused int) {
 	s.forStages(func(p *process) { p.engine.slowness = 30 * p.info.Stage })
@@ -110,19 +109,19 @@ func (s *script) floodWithOutputs() (first *client, refused int) {
 
 func largeOutputs(s *setup) { s.activationBytes, s.memory, s.cost = 4096, 1<<20, 200*time.Microsecond }
 
-func TestAFloodOfHangUpsGoesToTheDiskOrIsRefused(t *testing.T) {
+func TestAFloodOfHangUpsGetsNoRequestRefused(t *testing.T) {
 	t.Parallel()
 	for _, disks := range []bool{false, true} {
 		s := newScript(t, replicas(1), smallStages(disks), largeOutputs)
 		c, refused := s.floodWithOutputs()
-		s.expect(refused == 0 == disks, "with disks: %v, %d were refused", disks, refused)
+		s.expect(refused == 0, "measured: with disks: %v, %d were refused", disks, refused)
 		s.expect(s.firstStage().holder.Stats().HeldBytes <= s.memory, "it holds %+v", s.firstStage().holder.Stats())
 		c.connect()
 		s.expectNoRepeatFor(c, fmt.Sprint("with disks: ", disks))
 	}
 }
 
-func TestAResumeDoesWithoutResultsThatItsDiskHasLost(t *testing.T) {
+func TestAResumeNeedsNoDisk(t *testing.T) {
 	t.Parallel()
 	for name, harm := range map[string]func(*process){
 		"hung": func(p *process) { p.disk.slowness = time.Minute }, "damaged": func(p *process) { p.disk.damaging = 1 },
@@ -137,7 +136,7 @@ func TestAResumeDoesWithoutResultsThatItsDiskHasLost(t *testing.T) {
 	}
 }
 
-// The stage reads results back from its disk to hand them on, and has no peer to take them.
+// The stage has no peer to take its results.
 func TestADrainLeavesItsMemoryToAcceptedWork(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, replicas(1), smallStages(true), oneStage)
@@ -150,10 +149,4 @@ func TestADrainLeavesItsMemoryToAcceptedWork(t *testing.T) {
 	c := s.insist(850)
 	s.awaitClients()
 	s.expect(c.err == nil && c.refusals == 0 && c.longestWait < 6*time.Second, "it ended with %v, and waited %v", c.err, c.longestWait)
-}
-
-func TestKnownAFloodOfHangUpsWithNoDiskGetsRequestsRefused(t *testing.T) {
-	t.Parallel()
-	_, refused := newScript(t, replicas(1), smallStages(false), largeOutputs).floodWithOutputs()
-	known.Fails(t, "hang-ups-fill-diskless-stage", atMost("requests that an idle stage refused", refused, 0))
 }
