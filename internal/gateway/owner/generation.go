@@ -407,6 +407,9 @@ func (o *Owner) unroute(g *Generation, ending record.Ending, leaves wire.Unbind,
 	if leaves.Linger || leaves.Finished {
 		ended.Count = 1
 	}
+	if leaves.AtRest {
+		ended.From = 1
+	}
 	o.record(ended, g, now)
 	g.earlier = g.whereabouts()
 	g.computed = g.Computed()
