@@ -331,7 +331,7 @@ func TestResumesThatGetNoTokenDoNotProlongAHalt(t *testing.T) {
 		for _, s := range []*script{fresh, used} {
 			c := s.streaming(20)
 			leaving := s.at(c, 0)
-			leaving.drainWithin(time.Millisecond)
+			timeOut(s.stagesWhere(anyStage)) // with the tokens at a stage that stays, it would not wait at all
 			s.runFor(3 * time.Second)
 			c.hangUp(0)
 			s.runFor(time.Second)

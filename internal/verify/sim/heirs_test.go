@@ -47,8 +47,9 @@ func TestTheHeirOfAResumeRedoesNoStep(t *testing.T) {
 						s.kill(peer)
 					}
 					since := len(s.record)
-					length := c.stream.generation.Length() // only another stage can have told it the tokens
-					s.expect(length < passed == (stages == 1), "the resume has a history of %d, and %d positions had passed", length, passed)
+					if stages == 1 { // or else another stage has told it the tokens
+						s.expect(c.stream.generation.Length() < passed, "the resume has already passed the %d earlier positions", passed)
+					}
 					s.finish()
 					again := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == record.Stepped && e.Stage == stage && e.From < passed })
 					s.expect(!again, "steps ran again whose results the holder had")

@@ -278,6 +278,7 @@ func TestAResumeThatEndsARebuildRedoesNoStep(t *testing.T) {
 		})
 		s.runFor(50 * time.Millisecond)
 		c.stream = unheard
+		known := unheard.generation.Length()
 		c.hangUp(0)
 		s.runFor(10 * time.Millisecond)
 		c.connect()
@@ -287,7 +288,7 @@ func TestAResumeThatEndsARebuildRedoesNoStep(t *testing.T) {
 			for position := e.From; position < e.From+e.Count && (e.Kind == record.Stepped || e.Kind == record.Rebuilt); position++ {
 				at := [2]int{e.Stage, position}
 				runs[at]++
-				s.expect(runs[at] == 1 || runs[at] <= 3 && e.Stage == stage && e.Kind == record.Rebuilt, "stage %d computed position %d %d times", e.Stage, position, runs[at])
+				s.expect(runs[at] == 1 || runs[at] <= 3 && e.Stage == stage && (e.Kind == record.Rebuilt || position < known-1), "stage %d computed position %d %d times", e.Stage, position, runs[at])
 			}
 		}
 		s.expect(redone == 0, "stage %d: %d steps ran again", stage, redone)

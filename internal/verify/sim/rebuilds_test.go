@@ -6,17 +6,21 @@ import "fernhollow.example/baton/internal/record"
 // Once a stage has freed its state too, a resume's first binding there rebuilds the positions before the last known
 // token, and records them as steps. Every other step keeps its name, so a resume that misses some state still shows.
 type rests struct {
-	generations map[uint64]*restedGeneration
+	generations map[uint64]*restingGeneration
+	completions map[uint64]*restingCompletion
 }
 
-type restedGeneration struct {
-	completion      uint64
+type restingCompletion struct {
+	passed int // the positions that had passed every stage when it last came to rest
+	// states has the stage of each binding that has computed something, or has taken that over, until it is freed.
+	states map[uint64]int
+}
+
+type restingGeneration struct {
+	*restingCompletion
 	known, accepted int
-	atRest          bool
-	// earlier are those of its completion, if it is a resume.
-	earlier []*restedGeneration
-	// hasState has the bindings that have computed something, and have not been freed, by stage.
-	hasState map[int]map[uint64]bool
+	// rebuilds is passed when it began, if it is a resume.
+	rebuilds int
 }
 
 // rename returns an event as one or two, of which the first may be a rebuild.
@@ -26,10 +30,10 @@ func (r *rests) rename(e record.Event) []record.Event {
 		return []record.Event{e}
 	}
 	rebuilt, stepped := e, e
-	rebuilt.Kind, rebuilt.Count = record.Rebuilt, min(g.rebuildsUpTo(e.Stage)-e.From, e.Count)
+	rebuilt.Kind, rebuilt.Count = record.Rebuilt, min(min(g.rebuilds, g.known-1)-e.From, e.Count)
 	stepped.From, stepped.Count = e.From+rebuilt.Count, e.Count-rebuilt.Count
 	switch {
-	case rebuilt.Count <= 0:
+	case rebuilt.Count <= 0 || g.hasOtherState(&e):
 		return []record.Event{e}
 	case stepped.Count == 0:
 		return []record.Event{rebuilt}
@@ -37,16 +41,16 @@ func (r *rests) rename(e record.Event) []record.Event {
 	return []record.Event{rebuilt, stepped}
 }
 
-func (g *restedGeneration) rebuildsUpTo(stage int) (end int) {
-	for _, old := range g.earlier {
-		if old.atRest && len(old.hasState[stage]) == 0 {
-			end = max(end, min(old.accepted, g.known-1))
+func (c *restingCompletion) hasOtherState(e *record.Event) bool {
+	for binding, stage := range c.states {
+		if stage == e.Stage && binding != e.Binding {
+			return true
 		}
 	}
-	return end
+	return false
 }
 
-func (r *rests) note(e *record.Event) *restedGeneration {
+func (r *rests) note(e *record.Event) *restingGeneration {
 	g := r.generations[e.Generation]
 	switch {
 	case e.Kind == record.Began:
@@ -54,32 +58,31 @@ func (r *rests) note(e *record.Event) *restedGeneration {
 	case g == nil:
 	case e.Kind == record.Followed:
 		g.known = max(g.known, e.Count)
-	case e.Kind == record.Ended:
-		g.atRest = e.From == 1
+	case e.Kind == record.Ended && e.From == 1:
+		g.passed = max(g.passed, g.accepted)
 	case e.Kind == record.Accepted && e.Binding == 0:
 		g.accepted = e.From + e.Count
 	case e.Kind == record.Stepped:
-		if g.hasState[e.Stage] == nil {
-			g.hasState[e.Stage] = map[uint64]bool{}
+		g.states[e.Binding] = e.Stage
+	case e.Kind == record.Freed:
+		if _, had := g.states[e.Binding]; had && e.Source != 0 {
+			g.states[e.Source] = e.Stage
 		}
-		g.hasState[e.Stage][e.Binding] = true
-	case e.Kind == record.Freed && e.Source == 0:
-		delete(g.hasState[e.Stage], e.Binding)
+		delete(g.states, e.Binding)
 	}
 	return g
 }
 
-func (r *rests) begin(e *record.Event) *restedGeneration {
-	g := &restedGeneration{completion: e.Binding, known: e.Count, hasState: map[int]map[uint64]bool{}}
-	if resumes := e.Source != 0 && e.From == 0; resumes {
-		for _, old := range r.generations {
-			if old.completion == g.completion {
-				g.earlier = append(g.earlier, old)
-			}
-		}
-	}
+func (r *rests) begin(e *record.Event) *restingGeneration {
 	if r.generations == nil {
-		r.generations = map[uint64]*restedGeneration{}
+		r.generations, r.completions = map[uint64]*restingGeneration{}, map[uint64]*restingCompletion{}
+	}
+	if r.completions[e.Binding] == nil {
+		r.completions[e.Binding] = &restingCompletion{states: map[uint64]int{}}
+	}
+	g := &restingGeneration{restingCompletion: r.completions[e.Binding], known: e.Count}
+	if resumes := e.Source != 0 && e.From == 0; resumes {
+		g.rebuilds = g.passed
 	}
 	r.generations[e.Generation] = g
 	return g
