@@ -1,0 +1,3 @@
+package sim
+
+var knownSeeds = map[uint64]string{}
