@@ -54,6 +54,7 @@ type Result struct {
 	Events int
 
 	reached situations
+	forks   int
 }
 
 // OK reports whether all went well.
@@ -92,6 +93,10 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 		s.readTime = between(r, 20*time.Millisecond, time.Second)
 	}
 	s.device.overlaps = rand.New(rand.NewPCG(seed, 49)).IntN(3) == 0
+	if m.crowds {
+		s.device.forkBlock, s.keepTurns = 1, max(s.keepTurns, time.Second)
+		s.memory = min(3*s.memory, plenty) // it has three times the requests, which may all skip admission
+	}
 	s.notes = rand.New(rand.NewPCG(seed, 24)).IntN(3) == 0
 	if m.meddles && random.IntN(4) == 0 {
 		s.device.limits = model.Limits{Steps: 2, Positions: 20}
@@ -134,7 +139,7 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 			w.problem("panic: %v\n%s", cause, debug.Stack())
 		}
 		result.Seed, result.Mode, result.Problems, result.Digest, result.Events = seed, m.name, w.problems, w.digest, w.events
-		result.reached = w.reached
+		result.reached, result.forks = w.reached, w.counts.forks
 	}()
 	w.warmUp()
 	if m.juries {
@@ -254,6 +259,9 @@ func shortenMemory(s *setup, random *rand.Rand) {
 func (w *world) drawClients(m *mode, crowd int) {
 	random := w.random
 	chats, rambles := m.stores || w.chance(0.2), m.stores && crowd == 0 && w.chance(0.3)
+	if m.crowds {
+		w.drawPrefixCrowd()
+	}
 	for i := range 1 + random.IntN(4) + crowd {
 		prompt, tokens, turns := 1+random.IntN(oneOf(random, 3, 20, 20, 200)), 1+random.IntN(24), 0
 		switch {
