@@ -209,6 +209,40 @@ func TestAResumeIsExcusedOnlyWhatAnHeirHadYetToRebuild(t *testing.T) {
 	}
 }
 
+// The first generation has had the results of two positions, and has stepped a third. Its resume begins with no token.
+func TestATranscriptExcusesOnlyThePositionsBeforeATokenThatWasMade(t *testing.T) {
+	for name, test := range map[string]struct {
+		followed, stepped, emitted int
+		broken                     Promise
+	}{
+		"it rebuilds what is before the last token":    {followed: 3, stepped: 2, emitted: 2},
+		"it has no transcript":                         {stepped: 2, broken: StepOnce},
+		"it runs the step that was in flight":          {followed: 3, stepped: 3, broken: StepOnce},
+		"it does so, and claims to know its token":     {followed: 4, stepped: 3, broken: StepOnce},
+		"it emits a token that no generation had made": {followed: 4, emitted: 3, broken: SameTokens},
+	} {
+		s := newScene(Options{AllFaults: true})
+		s.token(1, 0)
+		s.token(1, 1)
+		s.step(record.Stepped, 0, 1, 0, 2)
+		s.end(record.HandedOff)
+		s.generation++
+		s.do(0, record.Event{Kind: record.Began, Count: 1, Value: 2, Source: s.generation - 1})
+		s.bind(0, 3, 0)
+		s.do(0, record.Event{Kind: record.Followed, Count: test.followed})
+		for place := range test.emitted {
+			s.do(0, record.Event{Kind: record.Emitted, From: 1 + place})
+		}
+		for position := range test.stepped {
+			s.step(record.Stepped, 0, 3, 0, position)
+		}
+		s.end(record.Completed)
+		if r := s.Finish(s.now); r.OK() != (test.broken == "") || !r.OK() && r.Broken[test.broken] == 0 {
+			t.Errorf("if %s, want %q broken; got\n%v", name, test.broken, r)
+		}
+	}
+}
+
 // The record was written before losses had causes. It has one failover, which redoes a step.
 func TestARecordWithoutCausesStillOpens(t *testing.T) {
 	r, err := Check([]string{"testdata/no-causes"}, Options{})

@@ -52,6 +52,8 @@ type Result struct {
 	// Digest stands for the whole record.
 	Digest uint64
 	Events int
+	// Replayed is as in owner.Counts, for all gateways.
+	Replayed int
 
 	reached situations
 	forks   int
@@ -139,7 +141,7 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 			w.problem("panic: %v\n%s", cause, debug.Stack())
 		}
 		result.Seed, result.Mode, result.Problems, result.Digest, result.Events = seed, m.name, w.problems, w.digest, w.events
-		result.reached, result.forks = w.reached, w.counts.forks
+		result.reached, result.forks, result.Replayed = w.reached, w.counts.forks, w.replayed()
 	}()
 	w.warmUp()
 	if m.juries {
@@ -167,6 +169,15 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	w.judgeEndings(m, n)
 	n.judgeLosses(&result.Report)
 	return result
+}
+
+func (w *world) replayed() (tokens int) {
+	for _, p := range w.processes {
+		if p.owner != nil {
+			tokens += int(p.owner.Counts().Replayed)
+		}
+	}
+	return tokens
 }
 
 // judgeLosses holds the causes in the record to what really happened.

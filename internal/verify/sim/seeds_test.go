@@ -39,6 +39,7 @@ type tally struct {
 	mu                                  sync.Mutex
 	events, generations, failed         int
 	steps, redone, failovers, fenced, n int
+	replayed, replaying                 int // tokens, and the seeds that had any
 	worstWait                           time.Duration
 	failures                            map[string][]uint64 // by symptom
 	earliest                            *Result
@@ -54,6 +55,7 @@ func (t *tally) add(r *Result) {
 	t.n++
 	t.events, t.generations, t.failed = t.events+r.Events, t.generations+f.Generations, t.failed+f.Failed
 	t.steps, t.redone, t.failovers, t.fenced = t.steps+f.Steps, t.redone+f.RedoneSteps, t.failovers+f.Failovers, t.fenced+f.FencedFrames
+	t.replayed, t.replaying = t.replayed+r.Replayed, t.replaying+min(r.Replayed, 1)
 	t.worstWait = max(t.worstWait, f.WorstWait)
 	for s, did := range r.reached {
 		if did {
@@ -109,7 +111,7 @@ func TestSeeds(t *testing.T) {
 					run = runJuries
 				case *onlyMode == flawsMode.name:
 					run = runFlaws
-				case *onlyMode != "" && modeOf(*firstSeed+i).name != *onlyMode, knownSeeds[*firstSeed+i] != "" && *seedCount > 1:
+				case *onlyMode != "" && modeOf(*firstSeed+i).name != *onlyMode:
 					continue
 				}
 				r := run(*firstSeed+i, tracer())
@@ -124,6 +126,7 @@ func TestSeeds(t *testing.T) {
 	workers.Wait()
 	t.Logf("%d seeds from %d: %d events, %d generations (%d failed), %d steps (%d redone), %d failovers, %d fenced frames, worst covered wait %v",
 		sum.n, *firstSeed, sum.events, sum.generations, sum.failed, sum.steps, sum.redone, sum.failovers, sum.fenced, sum.worstWait)
+	t.Logf("%7d seeds: a resume took %d tokens one at a time, since no transcript had them", sum.replaying, sum.replayed)
 	for s, seeds := range sum.reached {
 		t.Logf("%7d seeds: %s", seeds, situationNames[s])
 	}

@@ -1,3 +1,0 @@
-package sim
-
-var knownSeeds = map[uint64]string{}
