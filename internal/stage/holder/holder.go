@@ -138,20 +138,21 @@ type Holder struct {
 	unflushed bool // Next has sent messages
 	unclosed  unclosed
 
-	delays      delayLine
-	engine      engineRecord
-	probes      probes
-	judgement   judgement
-	memory      memory
-	cache       cache
-	prefixes    prefixes
-	remnants    remnants
-	transcripts transcripts
-	resumes     resumeLog
-	cacheMove   cacheMove
-	reports     reports
-	cpu         cpuMeter
+	delays    delayLine
+	engine    engineRecord
+	probes    probes
+	judgement judgement
+	memory    memory
+	cache     cache
+	prefixes  prefixes
+	remnants  remnants
+	resumes   resumeLog
+	cacheMove cacheMove
+	reports   reports
+	cpu       cpuMeter
+	stopwatch stopwatch
 
+	transcripts   transcripts
 	outgoing      outgoing
 	introductions introductions
 
