@@ -191,7 +191,7 @@ func (h *Holder) expireRetired(now clock.Time) {
 		}
 		return b.dropped || b.remnant
 	})
-	h.expireRemnants(now, now)
+	h.expireResults(now, now)
 	h.remnants.stopWaiting(now)
 }
 
@@ -200,7 +200,7 @@ func (h *Holder) dropRetired(now clock.Time) {
 		h.drop(b, now)
 	}
 	h.cache.retired = nil
-	h.expireRemnants(clock.Never, now)
+	h.expireResults(clock.Never, now)
 }
 
 // announceCache tells a new owner what is stored here.

@@ -122,7 +122,9 @@ func (h *Holder) sendDeposit(p parcel, owners ...*owner) {
 // depositForRoom is for a running generation that lacks some bytes, and would fail before the results expired.
 // Their share of the memory goes only to one that runs alone, and so could get it in no other way.
 func (h *Holder) depositForRoom(needy *binding, bytes int64, now clock.Time) {
-	wanted := func() bool { return h.free() < bytes && (h.committedResults() > 0 || h.stats.Live == 1) }
+	wanted := func() bool {
+		return h.free() < bytes && (h.remnants.bytes > h.capacity()/lateShare || h.stats.Live == 1)
+	}
 	if needy.role != wire.Current || h.Remnants() == 0 || !wanted() {
 		return
 	}

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/blocks"
@@ -18,9 +19,11 @@ import (
 const (
 	// remnantOverhead is about what a binding itself takes.
 	remnantOverhead = 2 << 10
-	// Results may take one part in resultsShare of the memory before they count against new work.
-	// If running work needs that too, they go to the gateways: see deposits.go.
-	resultsShare = 64
+	// Late results, for which no resume has come at once, may take one part in lateShare of the memory before they
+	// count against new work. If running work needs that too, they go to the gateways: see deposits.go.
+	lateShare = 64
+	// sweepEvery spaces out the looks at all results, since there may be very many.
+	sweepEvery = 250 * time.Millisecond
 )
 
 // remnant has beside its binding what the sweeps go by, since thousands may wait.
@@ -43,6 +46,9 @@ type remnants struct {
 	cut, finished []remnant
 	// bytes is all results that outlast their state, also of bindings that have yet to lose it. See countResults.
 	bytes int64
+	// lateBytes is the late ones, as of the sweep before sweepAt.
+	lateBytes int64
+	sweepAt   clock.Time
 	// heir is the peer that an owner last named for them, at heirAt. Until one has, that is when the drain began.
 	heir   link.Peer
 	heirAt clock.Time
@@ -85,7 +91,9 @@ func (h *Holder) Remnants() int {
 func (h *Holder) ResultBytes() int64 { return h.remnants.bytes }
 
 // committedResults is the part of that which no new work can have.
-func (h *Holder) committedResults() int64 { return max(h.remnants.bytes-h.capacity()/resultsShare, 0) }
+func (h *Holder) committedResults() int64 {
+	return max(h.remnants.bytes-min(h.remnants.lateBytes, h.capacity()/lateShare), 0)
+}
 
 // shed frees a retired binding's state, and the rest too unless a resume may come for it.
 func (h *Holder) shed(b *binding, now clock.Time) {
@@ -177,7 +185,17 @@ func (h *Holder) revive(b *binding, m *wire.Bind) {
 	h.freeState(b)
 }
 
-func (h *Holder) expireRemnants(by, now clock.Time) {
+// expireResults ends the remnants and transcripts whose time is over by some time.
+func (h *Holder) expireResults(by, now clock.Time) {
+	all := &h.remnants
+	if by < all.sweepAt {
+		return
+	}
 	h.takeRemnants(func(r remnant) bool { return r.until <= by }, func(b *binding) { h.drop(b, now) })
-	h.expireTranscripts(by)
+	all.sweepAt, all.lateBytes = now+sweepEvery, h.expireTranscripts(by, now)
+	for _, r := range all.finished {
+		if !r.recent(now) {
+			all.lateBytes += r.claimed
+		}
+	}
 }

@@ -2,7 +2,6 @@ package holder
 
 import (
 	"slices"
-	"time"
 
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
@@ -10,9 +9,6 @@ import (
 
 // This file keeps the transcripts of streams that have come to rest. A known token is the result of every step
 // before it, so a transcript stands for all of a stream's results: 4 bytes a token, and the notes that this stage has.
-
-// sweepEvery spaces out the looks for transcripts that have expired, since there may be very many.
-const sweepEvery = 250 * time.Millisecond
 
 type transcript struct {
 	wire.Transcript
@@ -25,11 +21,10 @@ type transcript struct {
 
 // transcripts has their memory claimed.
 type transcripts struct {
-	list    []*transcript // in the order that they came; one that has been replaced stays until the next sweep
-	byTag   map[wire.Tag][]*transcript
-	count   int
-	bytes   int64
-	sweepAt clock.Time
+	list  []*transcript // in the order that they came; one that has been replaced stays until the next sweep
+	byTag map[wire.Tag][]*transcript
+	count int
+	bytes int64
 }
 
 // covers reports whether a transcript makes an older one of its completion needless.
@@ -84,21 +79,18 @@ func (h *Holder) countTranscript(t *transcript, sign int) {
 	h.memory.claimed += bytes
 }
 
-// expireTranscripts forgets those that end by some time.
-func (h *Holder) expireTranscripts(by clock.Time) {
-	all := &h.transcripts
-	if by < all.sweepAt {
-		return
-	}
-	if all.sweepAt = by + sweepEvery; by == clock.Never {
-		all.sweepAt = 0
-	}
-	all.list = slices.DeleteFunc(all.list, func(t *transcript) bool {
+// expireTranscripts forgets those that end by some time, and returns the bytes of the late ones that are left.
+func (h *Holder) expireTranscripts(by, now clock.Time) (lateBytes int64) {
+	h.transcripts.list = slices.DeleteFunc(h.transcripts.list, func(t *transcript) bool {
 		if !t.forgotten() && t.until <= by {
 			h.forgetTranscript(t)
 		}
+		if !t.recent(now) {
+			lateBytes += t.bytes
+		}
 		return t.forgotten()
 	})
+	return lateBytes
 }
 
 // sendTranscripts gives a generation those that go beyond its history. Its client may miss the tokens again,
