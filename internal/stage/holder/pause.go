@@ -39,13 +39,13 @@ func (h *Holder) answerPauses() {
 }
 
 // lendStep gives a victim that waits for memory enough of the store's buffers for one step, and reports whether it did.
-// It can leave only once the step that it has begun has passed every stage.
+// It can leave only once the step that it has begun has passed every stage. Chunks that are being loaded count once.
 func (h *Holder) lendStep(b *binding) bool {
 	if !b.service.paused || b.log.Len() < b.target-1 {
 		return false
 	}
 	bytes := h.bytesOf(b, b.needs())
-	if bytes-b.claimed > h.free()+h.buffers()/4 {
+	if bytes-b.claimed > h.free()+h.loadingBytes()+h.buffers()/4 {
 		return false
 	}
 	h.setClaim(b, b.needs(), bytes)

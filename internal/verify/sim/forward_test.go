@@ -151,7 +151,8 @@ func TestAResumeGetsNoTokenOfAConvictedMachine(t *testing.T) {
 		})
 		s.runFor(200 * time.Millisecond)
 		c.connect()
-		s.awaitRightAnswer(c)
+		s.awaitClients()
+		s.expect(c.err == nil && slices.Equal(c.request.Seen, c.want) && len(s.problems) == 0, "measured: it ended with %v: %q", c.err, s.problems)
 	}
 }
 

@@ -77,9 +77,7 @@ func TestAnHeirTakesNoResultsOfAnotherHistory(t *testing.T) {
 					c.connect()
 					peer := s.next(record.Stepped, stage).by
 					wake()
-					g := c.stream.generation // its standbys give some tokens of the first history
-					fork := max(g.Length(), g.Results(stages-1)+1)
-					s.await("new tokens", func() bool { return g.Length() >= fork+tokens })
+					s.await("another history", func() bool { return s.tokensSinceAFork() >= tokens })
 					s.kill(peer)
 					s.finish()
 					if stage < stages-1 && tokens > 1 { // what its reader has consumed shows the fork at once
@@ -89,4 +87,20 @@ func TestAnHeirTakesNoResultsOfAnotherHistory(t *testing.T) {
 			}
 		}
 	}
+}
+
+// tokensSinceAFork counts a resume's tokens from the first that the earlier generation did not give.
+func (s *script) tokensSinceAFork() (count int) {
+	first := map[int]uint64{}
+	for _, e := range s.record {
+		if e.Kind != record.Emitted {
+			continue
+		}
+		if e.Generation == s.clients[0].generations[0] {
+			first[e.From] = e.Value
+		} else if token, given := first[e.From]; count > 0 || !given || token != e.Value {
+			count++
+		}
+	}
+	return count
 }

@@ -14,6 +14,15 @@ var redoMutants = []policyMutant{
 	{"deposits go with a resume", "TestAResumeTakesDepositedResultsAlong", []patch{
 		{"gateway/owner/binding.go", "o.giveDeposits(g, p, m.Limit, now)", ""},
 	}},
+	{"a convicted machine's tokens are computed again", "TestAResumeGetsNoTokenOfAConvictedMachine", []patch{
+		{"gateway/owner/transcripts.go", " && !o.anyConvicted(t.Makers...)", ""},
+	}},
+	{"a stage's own tokens pass every stage", "TestAResumeGetsNoTokenOfAConvictedMachine", []patch{
+		{"gateway/owner/transcripts.go", "|| t.Signed && !o.anyConvicted", "|| !o.anyConvicted"},
+	}},
+	{"tokens from a stream that never came to rest", "TestMissedTokensComeTogether", []patch{
+		{"stage/holder/reuse.go", "h.sendTokens(o, m.Generation, b, m.Known)", ""},
+	}},
 	{"a cut stream comes to rest", "TestAFloodOfHangUpsGetsNoRequestRefused", []patch{
 		{"gateway/owner/verbs.go", "case hungUp && g.mayRest():", "case false:"},
 	}},
