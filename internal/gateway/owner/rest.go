@@ -15,14 +15,19 @@ import (
 // The first stage starts nothing more, and the others finish what it has begun. No output is then between two stages,
 // so the holders need to keep only a transcript. If that fails, each keeps its own outputs, as for a gateway that has died.
 
-// restLimit bounds the engines' work for a client that has gone, as when the first stage is far ahead in a long prompt.
-const restLimit = 2 * time.Second
+// The first stage may be far ahead in a long prompt. After restLimit, the others work on for a client that has gone
+// only if its outputs are over keptOutputs. Those would take memory for wire.ResultsTime, and a flood of them would fill it.
+const (
+	restLimit   = 2 * time.Second
+	keptOutputs = 64 << 10
+)
 
 // rest is the state of a generation whose client has had its ending.
 type rest struct {
 	until clock.Time
-	// billed is the most positions that may be cached, if the prompt was cut short. The bill has no more. Otherwise it is -1.
-	billed int
+	// passed is how many positions had passed every stage by then. If inPrompt, the client is billed for no more.
+	passed   int
+	inPrompt bool
 }
 
 // Resting reports whether the generation's client has gone. The policy then only calls Rest.
@@ -37,10 +42,7 @@ func (g *Generation) mayRest() bool {
 }
 
 func (o *Owner) beginRest(g *Generation, now clock.Time) {
-	g.rest = &rest{until: now + restLimit, billed: -1}
-	if !g.HasTokens() {
-		g.rest.billed = g.in.Cursor
-	}
+	g.rest = &rest{until: now + restLimit, passed: g.in.Cursor, inPrompt: !g.HasTokens()}
 	o.counts.Cancelled++
 	sink := g.sink
 	g.sink = nobody{}
@@ -56,9 +58,16 @@ func (o *Owner) Rest(g *Generation, now clock.Time) {
 	if g.mayRest() {
 		o.pause(g.slots[0].current, g.begun(), now)
 	}
-	if g.atRest() || !g.mayRest() || now >= g.rest.until {
+	if g.atRest() || !g.mayRest() || now >= g.rest.until && !o.repaysRest(g) {
 		o.end(g, ErrCancelled, false, now)
 	}
+}
+
+// repaysRest reports whether a generation had many outputs between its stages, and can pass them on with the memory that it has.
+func (o *Owner) repaysRest(g *Generation) bool {
+	first := g.slots[0].current
+	outputs := (max(first.pause.length, first.final) - g.rest.passed) * o.config.Spec.OutBytes(0)
+	return outputs > keptOutputs && !slices.ContainsFunc(g.slots, func(s slot) bool { return s.current.lacksRoom || s.current.pause.asked })
 }
 
 // atRest reports whether the first stage has stopped, and every step that it has begun has passed all stages.
@@ -82,10 +91,10 @@ func (g *Generation) atRest() bool {
 
 // cacheable cuts the keys that a generation leaves down to what its client has been billed for.
 func (r *rest) cacheable(keys []wire.Key, spec model.Spec) []wire.Key {
-	if r == nil || r.billed < 0 {
+	if r == nil || !r.inPrompt {
 		return keys
 	}
-	return keys[:min(len(keys), r.billed/wire.ChunkPositions(spec))]
+	return keys[:min(len(keys), r.passed/wire.ChunkPositions(spec))]
 }
 
 // nobody is the sink of a resting generation.

@@ -122,12 +122,17 @@ func TestKnownAHaltOfAllStagesAndAHungCallStallAResumableStream(t *testing.T) {
 // stepsAgainAfterAHaltInAPrompt has a client hang up while the first stage is far ahead of the second, with outputs of 8 KiB.
 func stepsAgainAfterAHaltInAPrompt(t *testing.T, prompt int, away time.Duration) int {
 	t.Helper()
-	s := newScript(t, replicas(1), func(s *setup) { s.stages, s.activationBytes, s.cost = 2, 8<<10, 100*time.Microsecond })
+	return stepsAgainAfterACutAndAHalt(t, prompt, away, func(_ *script, c *client) { c.hangUp(0) })
+}
+
+func stepsAgainAfterACutAndAHalt(t *testing.T, prompt int, away time.Duration, cut func(*script, *client)) int {
+	t.Helper()
+	s := newScript(t, replicas(1), twoGateways, func(s *setup) { s.stages, s.activationBytes, s.cost = 2, 8<<10, 100*time.Microsecond })
 	c := s.send(0, owner.Request{Prompt: randomPrompt(s.random, prompt), MaxTokens: 5, Resumable: true})
 	first := s.firstStage()
 	s.await("the prompt's end", func() bool { return s.furthest(record.Produced, first) == prompt })
 	c.request.Earlier, c.request.Resumed = c.stream.where, true // as the cursor of its start says
-	c.hangUp(0)
+	cut(s, c)
 	first.drainWithin(time.Millisecond)
 	s.runFor(away)
 	s.join(1)
@@ -164,6 +169,19 @@ func TestAHaltWithNoPeerLosesNoLargeResults(t *testing.T) {
 	t.Parallel()
 	expectNil(t, atMost("steps of a short prompt that ran again", stepsAgainAfterAHaltInAPrompt(t, 100, 7*time.Second), 0))
 	expectNil(t, atMost("steps that ran again", stepsAgainAfterAHaltInAPrompt(t, 600, 7*time.Second), 0))
+}
+
+// A stream that is handed off does not come to rest, and neither does one whose gateway dies.
+func TestKnownAHaltWithNoPeerLosesLargeResultsThatAreNotAtRest(t *testing.T) {
+	t.Parallel()
+	handOff := func(_ *script, c *client) {
+		cut := c.stream
+		c.stream = nil
+		cut.gateway.turn(func(now clock.Time) { cut.gateway.owner.Cancel(cut.generation, owner.ErrHandedOff, now) })
+	}
+	expectNil(t, atMost("steps that ran again after 2 s", stepsAgainAfterACutAndAHalt(t, 600, 2*time.Second, handOff), 0))
+	expectNil(t, atMost("steps of a short prompt that ran again", stepsAgainAfterACutAndAHalt(t, 100, 7*time.Second, handOff), 0))
+	known.Fails(t, "halt-loses-large-results", atMost("steps that ran again", stepsAgainAfterACutAndAHalt(t, 600, 7*time.Second, handOff), 0))
 }
 
 // A search finds the results, and its resume goes elsewhere.

@@ -86,8 +86,8 @@ func (s *script) replaceStages(timeout time.Duration) {
 
 // floodWithOutputs cuts prompts that the second stage has hardly read. Their outputs at the first are more than its memory holds.
 // It returns the first client, and how many were refused.
-func (s *script) floodWithOutputs() (first *client, refused int) {
-	s.forStages(func(p *process) { p.engine.slowness = 30 * p.info.Stage })
+func (s *script) floodWithOutputs(slowness int) (first *client, refused int) {
+	s.forStages(func(p *process) { p.engine.slowness = slowness * p.info.Stage })
 	for range 5 {
 		c := s.send(0, owner.Request{Prompt: randomPrompt(s.random, 100), MaxTokens: 5, Resumable: true})
 		s.runFor(100 * time.Millisecond)
@@ -111,9 +111,9 @@ func largeOutputs(s *setup) { s.activationBytes, s.memory, s.cost = 4096, 1<<20,
 
 func TestAFloodOfHangUpsGetsNoRequestRefused(t *testing.T) {
 	t.Parallel()
-	for _, disks := range []bool{false, true} {
+	for slowness, disks := range map[int]bool{30: false, 31: true, 200: false, 201: true} { // the last two need 4 s to come to rest
 		s := newScript(t, replicas(1), smallStages(disks), largeOutputs)
-		c, refused := s.floodWithOutputs()
+		c, refused := s.floodWithOutputs(slowness)
 		s.expect(refused == 0, "measured: with disks: %v, %d were refused", disks, refused)
 		s.expect(s.firstStage().holder.Stats().HeldBytes <= s.memory, "it holds %+v", s.firstStage().holder.Stats())
 		c.connect()
@@ -127,7 +127,7 @@ func TestAResumeNeedsNoDisk(t *testing.T) {
 		"hung": func(p *process) { p.disk.slowness = time.Minute }, "damaged": func(p *process) { p.disk.damaging = 1 },
 	} {
 		s := newScript(t, replicas(1), smallStages(true), largeOutputs)
-		c, _ := s.floodWithOutputs()
+		c, _ := s.floodWithOutputs(30)
 		s.forStages(harm)
 		c.connect()
 		s.runFor(5 * time.Second)
