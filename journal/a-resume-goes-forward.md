@@ -1,0 +1,58 @@
+# A resume goes forward
+
+## The problem
+
+A resume wound every stage back to its client's last token, and took one pass of the ring for each token that the client had missed. So every stage had to keep every ended stream's results for 37 s: 2 KB, 8 bytes a position and its undelivered outputs. They could be in a retired binding, a remnant, a shelf on the disk, a peer, a gateway's custody, or an absent gateway's binding. Each place had its own ways to be missed, and five known issues came of them.
+
+Seed 2681 was a sixth, and no regression. Its search found a result in memory, and then waited 6 s for another holder. Meanwhile the result went to the shelf, and the `Bind` did not wait for the disk.
+
+Speculation also needs several tokens in a pass, and the gateway took only one.
+
+## The rule
+
+**A known token is the result of every step before it.**
+
+- A stream that completes or is preempted is at rest: no output is between two stages. One whose client hangs up is brought to rest, by pausing its first stage.
+- Its gateway then gives every stage a *transcript*: the tokens, the ending and the machines that made them. A stage adds the notes that it has, and keeps nothing else once the state has gone.
+- If the gateway died, the first and last stages read a transcript out of their own logs.
+- A resume's search collects the transcripts, and its history takes the longest at once. Stages rebuild up to there in bulk, or compare in bulk what they still have.
+
+A design review had called these *records*. That word already names the audit's.
+
+## Where the review was wrong
+
+| It said | What is right | Why |
+| --- | --- | --- |
+| Keep the record at the gateway, and the first and last stages | At every stage, and at no gateway | The promise holds for any stage that survives. Only stages are searched |
+| Send the client the missing tokens | At once only if the gateway wrote the transcript, and none of its machines has been convicted. Otherwise they pass every stage first, all in one pass | A stage does not know which machines the stages before it have moved to. With that check removed, `TestAResumeGetsNoTokenOfAConvictedMachine` gets a wrong token |
+| The record has the notes | Only the last stage of an exact model has them | Sending them to every stage would multiply them. If that stage is lost, its heir gives them again as it rebuilds |
+| Stages never rewind | A cursor still goes back, and comes forward in one pass | That pass is the check above. It also keeps a taken-over stage from stepping before the search has ended, and keeps every cursor within the history, which repairs rely on |
+| The fallback can go | It stays, and is counted | If the gateway and the first and last stages are lost together, no survivor knows the tokens. A middle stage still has results, and may not compute them again |
+| Delete `deposits.go` | It stays | It is the stage's half of custody |
+| Delete `heirs.go` | It stays | It serves the one step in flight on a holder that was given up and has come back, with or without a resume. No token stands for that step |
+
+Ending the fallback would take each position's token on every hop and in every copy. That was not built: it costs every step, and the case needs three losses at once.
+
+## Bringing a prompt to rest
+
+The first stage can be far ahead in a prompt, and finishing that is work for a client that has gone. The first form gave up after 2 s. With a second stage that needed 6 s, a flood of hang-ups then got four requests of five refused, which the shelf had prevented. So the limit now holds only for outputs of up to 64 KiB. What a cut prompt computes after the cut is not cached, since it is not billed.
+
+## What it gains
+
+FIGURES
+
+`retry-behind-moved-resume-redoes-steps`, `lost-heir-hides-drained-results`, `hang-ups-fill-diskless-stage` and `resume-misses-result-in-lasting-fault` are gone. The tests of `halt-loses-large-results` and `halt-and-hung-call-stall` pass too, but each issue has a narrower form that rests on custody: a prompt whose gateway has died or drained, and a halt of the first and last stages together.
+
+The shelf, the blanks in the last stage's log, the stop marks, the runners-up of a search and the return of an inexact model's notes were deleted.
+
+## What it costs
+
+- Outputs that a dead gateway leaves between stages stay in memory for 37 s, and count against new work. They used to go to the disk after 5 s. Running work can still push those of up to 2 MiB to the gateways.
+- Each stage gets each resumable answer once more, at 4 bytes a token.
+- A late resume's rebuild is recorded as steps, as a preempted stream's is. The audit excuses a position only if an earlier gateway had accepted its result, whatever the resume says that it knows.
+
+## Wrong guesses
+
+- A search's answers were ranked as they came, before the transcripts had lengthened the history. A resume then left an heir's half-rebuilt state for a remnant that it no longer needed.
+- The first 64th of the memory was left out of admission for all results. Only those that may go to the gateways can be.
+- Freeing a preempted stream's remnant changed who got memory first in one seed of the overfilled fleets, and a stream waited 5.3 s. Half a second of that was a victim's last step, which was refused 328 bytes because chunks on their way into the engine counted twice. They now count once. Over 32 seeds the waits are otherwise as before.
