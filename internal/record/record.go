@@ -48,6 +48,7 @@ const (
 	// Source is the generation that it goes on from, or 0. From is 1 if the owner itself had preempted that one.
 	// Binding stands for the completion, which its resumes share. Older records have 0.
 	// Stage is how many tokens of the history the stream itself had given, before its owner launched it again.
+	// From is 2 if all of those came from a transcript.
 	// Name is [Inexact] if the model is. Older records do not say. Epoch.Number is [Batch] for batch work.
 	Began Kind = iota + 16
 	// Placed: Binding was sent to the holder of Name and Epoch, whose instance is Value, for Stage.

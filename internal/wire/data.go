@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/model"
@@ -226,7 +227,7 @@ func (m *Chunk) fields(c *codec.Codec) {
 
 // Remnant carries the results of an ended stream from a draining holder to its heir, which keeps them For a while.
 // Its payload is the checksums of Length inputs, those of as many outputs, the outputs from First on, and any notes.
-// If the stream came to rest, the payload is a [Transcript], and only Stage, Binding, Tag, For and the flags are set.
+// If the stream came to rest, the payload is a [Transcript], and only Stage, Binding, Tag, the times and the flags are set.
 type Remnant struct {
 	Stage               int
 	Binding, Generation uint64
@@ -239,6 +240,7 @@ type Remnant struct {
 	TokensFrom          int // the first position whose token and note the last stage has
 	NoteBytes           int // as in [Bind]
 	For                 time.Duration
+	At                  clock.Time // by the sender's clock; For counts from then
 	AtRest              bool
 	Cut, Replaced       bool    // its stream was, or else its binding
 	Deposit             bool    // it goes by way of an owner, since there is no heir yet
@@ -259,6 +261,7 @@ func (m *Remnant) fields(c *codec.Codec) {
 	c.Count(&m.Length)
 	c.Count(&m.First)
 	c.Span(&m.For)
+	c.Duration(&m.At)
 	c.Count(&m.TokensFrom)
 	c.Count(&m.NoteBytes)
 	c.Flags(&m.Cut, &m.Replaced, &m.Deposit, &m.AtRest)
@@ -272,6 +275,12 @@ const (
 	// RemnantOverhead is what each takes beside its size.
 	RemnantOverhead = 256
 )
+
+// Left is how long the results are still to be kept, since the message may have been long on its way.
+func (m *Remnant) Left(from *link.Session, now clock.Time) time.Duration {
+	_, sentAt := from.Bounds(m.At)
+	return max(min(m.For, ResultsTime)-max(now-sentAt, 0), 0)
+}
 
 // Size is about what it takes with its payload.
 func (m *Remnant) Size(payload []byte) int { return len(payload) + int(m.InNotes.Bytes()) }

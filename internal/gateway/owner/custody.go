@@ -30,7 +30,7 @@ func (c *custody) take(p *Peer, m *wire.Remnant, payload []byte, now clock.Time)
 	if c.tags == nil {
 		c.tags, c.bytes = map[wire.Tag]int{}, map[int]int64{}
 	}
-	d := &deposit{Remnant: *m, payload: slices.Clone(payload), until: now + min(m.For, wire.ResultsTime)}
+	d := &deposit{Remnant: *m, payload: slices.Clone(payload), until: now + m.Left(p.link, now)}
 	d.Stage, d.given = p.Stage, !p.draining // one that stays has lacked the memory
 	c.deposits = append(c.deposits, d)
 	c.tags[d.Tag]++
@@ -94,6 +94,6 @@ func (o *Owner) giveDeposits(g *Generation, p *Peer, passed int, now clock.Time)
 }
 
 func (o *Owner) giveDeposit(d *deposit, p *Peer, now clock.Time) {
-	d.For = d.until - now
+	d.At, d.For = now, d.until-now
 	o.send(p, &d.Remnant, now, d.payload...)
 }

@@ -167,6 +167,7 @@ type Generation struct {
 	seeking     []bool              // by stage, from a resume until its first token; see seeking.go
 	asking      bool                // see Asking
 	transcripts []*wire.Transcribed // that its search has found
+	transcribed int                 // the tokens that its client has had straight from those
 	found       int                 // the prompt's cached prefix, once that is known
 	// preempted means that a holder has asked for that on this route, and preemptedAs is the id that it had until it obeyed.
 	preempted   bool

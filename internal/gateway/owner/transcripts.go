@@ -145,7 +145,7 @@ func (o *Owner) giveTranscribed(g *Generation, t *wire.Transcript, end int, now 
 		if g.Fresh() { // which the route still is
 			g.known++
 		}
-		g.progressAt = now
+		g.progressAt, g.transcribed = now, g.transcribed+1
 		o.give(g, []byte(note), now)
 	}
 	if g.Length() == g.lastLength() {

@@ -28,6 +28,8 @@ func (o *Owner) Launch(g *Generation, route []*Peer, now clock.Time) {
 	began.Stage = g.known - g.prompt - g.seen.Length
 	if g.preemptedAs != 0 {
 		began.Source, began.From = g.preemptedAs, 1
+	} else if began.Stage > 0 && began.Stage == g.transcribed {
+		began.From = 2
 	}
 	if o.config.Spec.Inexact {
 		began.Name = record.Inexact

@@ -76,12 +76,12 @@ func (h *Holder) packRemnant(r remnant, now clock.Time) (*wire.Remnant, []byte) 
 	return &wire.Remnant{
 		Stage: h.config.Stage, Binding: b.id, Generation: b.generation, Earlier: b.earlier, AcceptedAt: b.acceptedAt,
 		Tag: b.tag, Prompt: b.prompt, Seen: b.seen, Length: length, First: first, InNotes: b.inNotes, Makers: b.makers,
-		For: max(r.until-now, 0), TokensFrom: b.tokensFrom, NoteBytes: b.noteBytes, Cut: b.cut, Replaced: b.replaced || b.service.saved.left,
+		At: now, For: max(r.until-now, 0), TokensFrom: b.tokensFrom, NoteBytes: b.noteBytes, Cut: b.cut, Replaced: b.replaced || b.service.saved.left,
 	}, b.appendNotesFrom(payload, b.tokensFrom, length)
 }
 
 func (h *Holder) packTranscript(t *transcript, now clock.Time) (*wire.Remnant, []byte) {
-	return &wire.Remnant{Stage: h.config.Stage, Binding: t.id, Tag: t.tag, For: max(t.until-now, 0), Cut: t.cut, AtRest: true}, t.Pack()
+	return &wire.Remnant{Stage: h.config.Stage, Binding: t.id, Tag: t.tag, At: now, For: max(t.until-now, 0), Cut: t.cut, AtRest: true}, t.Pack()
 }
 
 func (h *Holder) takeRemnant(s *link.Session, m *wire.Remnant, payload []byte, now clock.Time) error {
@@ -91,6 +91,7 @@ func (h *Holder) takeRemnant(s *link.Session, m *wire.Remnant, payload []byte, n
 	if m.Stage != h.config.Stage { // its outputs may have another size
 		return nil
 	}
+	m.For = m.Left(s, now)
 	answer := &wire.Inherited{Ref: wire.Ref{Binding: m.Binding}, Tag: m.Tag}
 	if m.Binding = (wire.Key{m.Binding, h.links.Instance()}).Next(nil)[0]; m.Deposit {
 		return h.takeDeposit(m, payload, now)
@@ -115,7 +116,7 @@ func unpackedBytes(m *wire.Remnant, payload []byte) int64 {
 }
 
 func (h *Holder) unpackTranscript(m *wire.Remnant, payload []byte, now clock.Time) error {
-	until := now + min(m.For, wire.ResultsTime)
+	until := now + m.For
 	t := &transcript{keeping: keeping{since: until - wire.ResultsTime, until: until}, tag: m.Tag, id: m.Binding, cut: m.Cut}
 	err := t.Unpack(payload)
 	if err == nil {
@@ -135,7 +136,7 @@ func (h *Holder) unpackRemnant(m *wire.Remnant, payload []byte, now clock.Time) 
 	}
 	b := h.newBinding(&wire.Bind{Tag: m.Tag, Prompt: m.Prompt, Known: m.Length, Positions: m.Length, NoteBytes: m.NoteBytes})
 	b.id, b.generation, b.earlier, b.acceptedAt, b.seen, b.makers = m.Binding, m.Generation, m.Earlier, m.AcceptedAt, m.Seen, m.Makers
-	b.in.Cursor, b.delivered, b.finished, b.retireUntil = m.Length, m.First, true, now+min(m.For, wire.ResultsTime)
+	b.in.Cursor, b.delivered, b.finished, b.retireUntil = m.Length, m.First, true, now+m.For
 	b.cut, b.replaced, b.tokensFrom = m.Cut, m.Replaced, m.TokensFrom
 	b.inSums.decode(payload[:sumBytes])
 	b.logSums.decode(payload[sumBytes : 2*sumBytes])

@@ -21,6 +21,7 @@ type generation struct {
 	earlier        uint64 // the generation that it goes on from
 	completion     uint64
 	requeued       bool
+	transcribed    bool // all the tokens that its stream had given
 	inexact        bool
 	batch          bool
 	ending         record.Ending
@@ -88,7 +89,7 @@ func (g *generation) add(p *Process, e *record.Event) {
 		g.owner, g.began, g.prompt, g.stages = p, e.At, e.Count, int(e.Value)
 		g.brought, g.inexact = e.Count-e.Stage, e.Name == record.Inexact
 		g.batch = e.Epoch.Number == record.Batch
-		g.earlier, g.requeued, g.completion = e.Source, e.From == 1, e.Binding
+		g.earlier, g.requeued, g.transcribed, g.completion = e.Source, e.From == 1, e.From == 2, e.Binding
 	case record.Emitted:
 		g.tokens = append(g.tokens, entry{kind: record.Emitted, at: e.At, value: e.Value, from: int32(e.From), to: int32(e.From + 1)})
 	case record.Followed:

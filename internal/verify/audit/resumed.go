@@ -191,7 +191,7 @@ func (t *trial) madeBefore() (place int32) {
 }
 
 // relaunched reports whether the generation goes on with a stream that its own owner had been giving tokens to.
-func (g *generation) relaunched() bool { return g.brought < g.prompt }
+func (g *generation) relaunched() bool { return g.brought < g.prompt && !g.transcribed }
 
 // legacy is what an earlier generation had done at one stage, when a binding of its resume came there.
 type legacy struct {

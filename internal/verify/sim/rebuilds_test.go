@@ -81,7 +81,7 @@ func (r *rests) begin(e *record.Event) *restingGeneration {
 		r.completions[e.Binding] = &restingCompletion{states: map[uint64]int{}}
 	}
 	g := &restingGeneration{restingCompletion: r.completions[e.Binding], known: e.Count}
-	if resumes := e.Source != 0 && e.From == 0; resumes {
+	if resumes := e.Source != 0 && e.From != 1; resumes {
 		g.rebuilds = g.passed
 	}
 	r.generations[e.Generation] = g

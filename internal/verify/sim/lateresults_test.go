@@ -3,12 +3,10 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // Results that are handed on wait for 3 s on a cut link.
-func TestKnownResultsThatArriveLateStayLonger(t *testing.T) {
+func TestResultsThatArriveLateStayNoLonger(t *testing.T) {
 	s := newScript(t, replicas(2), func(s *setup) { s.stages = 1 })
 	finishUnheard(s)
 	s.await("results", func() bool { return s.pick(hasResults) != nil })
@@ -20,7 +18,7 @@ func TestKnownResultsThatArriveLateStayLonger(t *testing.T) {
 	heal()
 	s.await("the heir's results", func() bool { return hasResults(heir) })
 	s.runFor(endedAt + resultsLimit - s.now)
-	known.Fails(t, "late-results-stay-longer", atMost("results that the heir still keeps", heir.holder.Remnants(), 0))
+	expectNil(t, atMost("results that the heir still keeps", heir.holder.Remnants(), 0))
 }
 
 func hasResults(p *process) bool { return p.holder != nil && !p.dead && p.holder.Remnants() > 0 }
