@@ -39,9 +39,9 @@ The first stage can be far ahead in a prompt, and finishing that is work for a c
 
 ## What it gains
 
-FIGURES
+In 20,000 seeds of the simulator, with 88,703 generations, two seeds took the fallback, for seven tokens in all.
 
-`retry-behind-moved-resume-redoes-steps`, `lost-heir-hides-drained-results`, `hang-ups-fill-diskless-stage` and `resume-misses-result-in-lasting-fault` are gone. The tests of `halt-loses-large-results` and `halt-and-hung-call-stall` pass too, but each issue has a narrower form that rests on custody: a prompt whose gateway has died or drained, and a halt of the first and last stages together.
+`retry-behind-moved-resume-redoes-steps`, `lost-heir-hides-drained-results`, `hang-ups-fill-diskless-stage`, `late-results-stay-longer` and `resume-misses-result-in-lasting-fault` are gone. The tests of `halt-loses-large-results` and `halt-and-hung-call-stall` pass too, but each issue has a narrower form that rests on custody: a prompt whose gateway has died or drained, and a halt of the first and last stages together.
 
 The shelf, the blanks in the last stage's log, the stop marks, the runners-up of a search and the return of an inexact model's notes were deleted.
 
