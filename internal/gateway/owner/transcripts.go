@@ -64,7 +64,7 @@ func (o *Owner) takeTranscribed(m *wire.Transcribed, now clock.Time) {
 // GoForward follows the transcripts that a search has found, which may end the generation.
 // It reports whether the holders should be asked again, for more notes.
 func (o *Owner) GoForward(g *Generation, now clock.Time) (more bool) {
-	found, before := append(g.transcripts, o.custody.transcripts(g.tag, now)...), g.Length()
+	found, before := slices.Concat(g.transcripts, o.custody.transcripts(g.tag, now)), g.Length()
 	g.transcripts = nil
 	slices.SortStableFunc(found, func(a, b *wire.Transcribed) int { return b.End() - a.End() })
 	for _, m := range found {

@@ -5,7 +5,6 @@ import (
 
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/internal/wire/flow"
-	"fernhollow.example/baton/model"
 )
 
 // This file reads a stream's tokens out of a binding, for a resume of a stream that never came to rest.
@@ -37,7 +36,7 @@ func (b *binding) outputTokens(from int) (t wire.Transcript) {
 	if length := b.log.Len(); length >= max(from, b.firstToken()) && length-from < wire.MaxTranscribed && b.log.First() == 0 {
 		t.From, t.Sum = from, b.sumOfTokens(b.seen.Sum, b.firstToken(), length)
 		for position := from - 1; position < length; position++ {
-			t.Tokens = append(t.Tokens, model.Token(binary.LittleEndian.Uint32(b.log.At(position))))
+			t.Tokens = append(t.Tokens, binary.LittleEndian.Uint32(b.log.At(position)))
 		}
 	}
 	return t
