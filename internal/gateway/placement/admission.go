@@ -145,7 +145,9 @@ func (f *Fleet) excessWait(h *Holder, request *Request, positions int, now clock
 		ahead := max(r.Waits[size], times(r.Backlog, request.blame()))
 		wait = max(wait, drained(h, ahead, now)+standing-request.patience(own))
 	}
-	return max(wait-stretched(wire.MaxWait, request.Leeway), 0)
+	// A stage counts a prompt from its acceptance, though it gets there a call later for each stage before.
+	transit := time.Duration(h.Stage) * r.Call
+	return max(wait-transit-stretched(wire.MaxWait, request.Leeway), 0)
 }
 
 // unmeasuredWait guesses the wait at a holder that reports none because its engine has yet to finish

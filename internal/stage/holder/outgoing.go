@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 // This file sends what has been exported for a standby. An export gets the engine only between two calls, so it
 // may have to be large. A link should get little at a time, so the export goes out in pieces, beside the next calls.
+// Where the network has queues, they go in flights as a prompt's outputs do, or they would fill a thin cable ahead of heartbeats.
 
 // A fast rate gets larger pieces, one in each pieceInterval. Beyond cachedBytes they would leave the processor's cache between two copies.
 const (
@@ -21,13 +23,41 @@ const (
 
 // outgoing is the exports that are not wholly sent, the oldest first.
 type outgoing struct {
-	exports []transfer
+	exports []unsent
 	bytes   int64 // of those, and of the exports in the job. It is at most Holder.ExportRoom and a piece for each.
-	piece   []byte
+}
+
+// unsent is an export on its way out.
+type unsent struct {
+	transfer
+	paidTo int // the end of the positions that the scheduler has charged to its rate
+}
+
+// exportBuffer is shared by an export and by the link that sends it. It is a link.Loan.
+type exportBuffer struct {
+	bytes []byte
+	users int
 }
 
 // exportBuffers[n] holds buffers of 1<<n bytes.
 var exportBuffers [bits.UintSize]sync.Pool
+
+// newExportBuffer returns a buffer with one user, and its first bytes.
+func newExportBuffer(size int) (*exportBuffer, []byte) {
+	class := bits.Len(uint(size - 1))
+	b, _ := exportBuffers[class].Get().(*exportBuffer)
+	if b == nil {
+		b = &exportBuffer{bytes: make([]byte, 1<<class)}
+	}
+	b.users = 1
+	return b, b.bytes[:size:size]
+}
+
+func (b *exportBuffer) Return() {
+	if b.users--; b.users == 0 {
+		exportBuffers[bits.Len(uint(len(b.bytes)-1))].Put(b)
+	}
+}
 
 // ExportRoom is the most bytes that exports may take on their way out. An engine that has long calls and cannot
 // export beside them needs a call's worth of the network's rate, so they may borrow memory that is idle.
@@ -52,33 +82,31 @@ func (h *Holder) PieceBytes(cost Cost) int {
 
 // lend gives a transfer a buffer that outlasts its job.
 func (o *outgoing) lend(t *transfer, size int) {
-	class := bits.Len(uint(size - 1))
-	if t.lent, _ = exportBuffers[class].Get().(*[]byte); t.lent == nil {
-		t.lent = new(make([]byte, 1<<class))
-	}
-	t.bytes, o.bytes = (*t.lent)[:size:size], o.bytes+int64(size)
+	t.lent, t.bytes = newExportBuffer(size)
+	o.bytes += int64(size)
 }
 
 func (o *outgoing) takeBack(t *transfer) {
 	if t.lent != nil {
-		exportBuffers[bits.Len(uint(len(*t.lent)-1))].Put(t.lent)
+		t.lent.Return()
 		o.bytes -= int64(len(t.bytes))
 		t.lent, t.bytes = nil, nil
 	}
 }
 
-// finishCopy sends the first piece of an export, for which the scheduler has paid already.
+// finishCopy sends the first piece of an export, for which the scheduler has paid already, as far as its link has room.
 func (h *Holder) finishCopy(t *transfer, now clock.Time) {
 	if t.feed.closed {
 		return
 	}
-	if h.sendPiece(t, now); t.left() > 0 {
+	paidTo := t.start + min(t.count, h.PieceSize())
+	if h.sendUpTo(t, paidTo, now); t.left() > 0 {
 		if t.lent == nil {
 			inScratch := t.bytes
 			h.outgoing.lend(t, len(inScratch))
 			copy(t.bytes, inScratch)
 		}
-		h.outgoing.exports = append(h.outgoing.exports, *t)
+		h.outgoing.exports = append(h.outgoing.exports, unsent{*t, paidTo})
 		t.lent = nil
 	}
 }
@@ -86,17 +114,39 @@ func (h *Holder) finishCopy(t *transfer, now clock.Time) {
 // left is the positions of an export that have yet to be sent.
 func (t *transfer) left() int { return t.start + t.count - t.feed.Next() }
 
-// sendPiece returns the bytes that it has sent.
-func (h *Holder) sendPiece(t *transfer, now clock.Time) int {
-	b, f := t.from, t.feed
-	count := min(t.left(), h.PieceSize())
-	payload, last := t.bytes, count == t.left()
-	if count < t.count {
-		h.outgoing.piece = slices.Grow(h.outgoing.piece[:0], count*h.copyBytes)
-		payload = h.outgoing.piece[:count*h.copyBytes]
-		h.copyPositions(payload, 0, t.bytes, f.Next()-t.start, count)
+// room is the most bytes that an export's next message should have. At 0 it waits.
+func (t *transfer) room() int {
+	switch {
+	case t.feed.closed:
+		return 0
+	case t.feed.Link.MetQueues():
+		return t.feed.Link.Room()
 	}
-	h.sendCopy(b, f, count, payload, t.all && last)
+	return math.MaxInt
+}
+
+// sendUpTo sends an export's positions below some end, as far as its link has room.
+func (h *Holder) sendUpTo(t *transfer, end int, now clock.Time) {
+	for t.feed.Next() < end && t.room() > 0 {
+		h.sendPiece(t, end-t.feed.Next(), now)
+	}
+}
+
+// sendPiece sends up to some positions, and returns their bytes.
+func (h *Holder) sendPiece(t *transfer, most int, now clock.Time) int {
+	b, f := t.from, t.feed
+	count := min(t.left(), most, h.PieceSize(), (t.room()-1)/h.copyBytes+1)
+	buffer, payload, last := t.lent, t.bytes, count == t.left()
+	if count < t.count {
+		buffer, payload = newExportBuffer(count * h.copyBytes)
+		h.copyPositions(payload, 0, t.bytes, f.Next()-t.start, count)
+	} else if buffer != nil {
+		buffer.users++
+	}
+	h.sendCopy(b, f, count, payload, buffer, t.all && last)
+	if f.Link.MetQueues() {
+		f.Link.SentBulk()
+	}
 	f.exporting, b.copiedAt = !last, now
 	h.pump(b)
 	return len(payload)
@@ -104,14 +154,12 @@ func (h *Holder) sendPiece(t *transfer, now clock.Time) int {
 
 // isSending reports whether a link has yet to take all that was exported for it.
 func (h *Holder) isSending(s *link.Session) bool {
-	return slices.ContainsFunc(h.outgoing.exports, func(t transfer) bool { return t.feed.Link == s })
+	return slices.ContainsFunc(h.outgoing.exports, func(t unsent) bool { return t.feed.Link == s })
 }
 
 // nextPiece returns the index of an export whose link can take a piece, or -1.
 func (h *Holder) nextPiece() int {
-	return slices.IndexFunc(h.outgoing.exports, func(t transfer) bool {
-		return !t.feed.closed && h.mayCopy(t.feed.Link)
-	})
+	return slices.IndexFunc(h.outgoing.exports, func(t unsent) bool { return t.room() > 0 && h.mayCopy(t.feed.Link) })
 }
 
 // HasPiece reports whether SendPiece would send one.
@@ -120,20 +168,22 @@ func (h *Holder) HasPiece() bool { return h.nextPiece() >= 0 }
 // SendPiece sends a further piece of some export, and returns its bytes. It needs no open job.
 func (h *Holder) SendPiece(now clock.Time) (bytes int) {
 	if i := h.nextPiece(); i >= 0 {
-		bytes = h.sendPiece(&h.outgoing.exports[i], now)
+		t := &h.outgoing.exports[i].transfer
+		bytes = h.sendPiece(t, t.left(), now)
 		h.tendExports(now)
 	}
 	return bytes
 }
 
-// tendExports sends at once those that a stream waits for, and forgets those that are over.
+// tendExports sends what is paid for and what a stream waits for, and forgets the exports that are over.
 func (h *Holder) tendExports(now clock.Time) {
 	o := &h.outgoing
 	for i := 0; i < len(o.exports); {
-		t := o.exports[i]
-		for !t.feed.closed && t.from.yielding && t.left() > 0 {
-			h.sendPiece(&t, now)
+		t, end := o.exports[i].transfer, o.exports[i].paidTo
+		if t.from.yielding {
+			end = t.start + t.count
 		}
+		h.sendUpTo(&t, end, now)
 		if !t.feed.closed && t.left() > 0 {
 			i++
 			continue
