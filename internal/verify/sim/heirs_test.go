@@ -47,7 +47,9 @@ func TestTheHeirOfAResumeRedoesNoStep(t *testing.T) {
 						s.kill(peer)
 					}
 					since := len(s.record)
-					s.expect(c.stream.generation.Length() < passed, "the resume has already passed the %d earlier positions", passed)
+					if stages == 1 { // or else another stage has told it the tokens
+						s.expect(c.stream.generation.Length() < passed, "the resume has already passed the %d earlier positions", passed)
+					}
 					s.finish()
 					again := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == record.Stepped && e.Stage == stage && e.From < passed })
 					s.expect(!again, "steps ran again whose results the holder had")
@@ -75,7 +77,7 @@ func TestAnHeirTakesNoResultsOfAnotherHistory(t *testing.T) {
 					c.connect()
 					peer := s.next(record.Stepped, stage).by
 					wake()
-					s.awaitTokens(c, tokens)
+					s.await("another history", func() bool { return s.tokensSinceAFork() >= tokens })
 					s.kill(peer)
 					s.finish()
 					if stage < stages-1 && tokens > 1 { // what its reader has consumed shows the fork at once
@@ -85,4 +87,20 @@ func TestAnHeirTakesNoResultsOfAnotherHistory(t *testing.T) {
 			}
 		}
 	}
+}
+
+// tokensSinceAFork counts a resume's tokens from the first that the earlier generation did not give.
+func (s *script) tokensSinceAFork() (count int) {
+	first := map[int]uint64{}
+	for _, e := range s.record {
+		if e.Kind != record.Emitted {
+			continue
+		}
+		if e.Generation == s.clients[0].generations[0] {
+			first[e.From] = e.Value
+		} else if token, given := first[e.From]; count > 0 || !given || token != e.Value {
+			count++
+		}
+	}
+	return count
 }
