@@ -22,7 +22,10 @@ var forwardShapes = map[string]func(*setup){
 
 // missTokens returns a client that has stopped hearing its stream, some tokens ago.
 func (s *script) missTokens(missed int) (*client, *stream) {
-	c := s.resumable(missed + 50)
+	request := owner.Request{Prompt: randomPrompt(s.random, 20), MaxTokens: missed + 50, Resumable: true}
+	request.Sampling.Seed = 12345 // which has notes, and which no page of the book of answers has
+	c := s.send(0, request)
+	s.awaitTokens(c, 1)
 	unheard := c.stream
 	c.stream = nil
 	length := unheard.generation.Length() + missed
