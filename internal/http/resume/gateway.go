@@ -80,6 +80,7 @@ type gateway struct {
 	others         int           // generations that it ran for other clients at the last beat
 	quiet          time.Duration // since the last beat
 	heardAt        time.Time     // when that came
+	pause          pause
 	machine        machine
 	lag            time.Duration // smoothed
 	recentLag      time.Duration // its fading peak
@@ -139,6 +140,9 @@ func (w *watch) learn(g *gateway, now state, b beat, cause error) {
 	}
 	if b.Time != 0 {
 		g.told, g.toldAt = time.Unix(b.Time, 0), time.Now()
+	}
+	if now == beating && before == beating {
+		w.notePause(g)
 	}
 	if now != down {
 		g.quiet, g.heardAt, w.everHeard = 0, time.Now(), true

@@ -73,12 +73,12 @@ func (w *watch) knock(g *gateway, inTouch bool) {
 		m.knockedAt = w.clock
 	}
 	for range knocksPerTick {
-		go w.knockOnce(m, address)
+		go w.knockOnce(m, address, w.freeze)
 	}
 }
 
-func (w *watch) knockOnce(m *machine, address string) {
-	ctx, cancel := context.WithTimeout(w.ctx, w.freeze)
+func (w *watch) knockOnce(m *machine, address string, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(w.ctx, patience)
 	defer cancel()
 	began := time.Now()
 	switch err := w.config.knock(ctx, address); {

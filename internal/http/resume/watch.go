@@ -80,6 +80,7 @@ func (w *watch) look() {
 	w.clock += tick
 	w.forgetRefusals()
 	w.noteLags()
+	w.allowForStrain()
 	answering, reached := models{}, models{}
 	for _, g := range w.gateways {
 		g.quiet += tick
