@@ -23,12 +23,14 @@ const (
 type memory struct {
 	// wanted is the limit that was last set, and largest the highest. See applyLimit.
 	wanted, largest int64
+	logPositions    int // see wire.LogPositions
 
 	claimed        int64
 	most           int64      // see wire.Report
 	waiting        []*binding // for memory
 	spares         []*binding // that wait for memory to come free
 	pausing        []uint64   // the bindings that owe a wire.Paused
+	fullLogs       []*binding // that wait for their readers
 	restoring      []*binding // see followSave
 	next           *binding   // of those that wait, the one for which memory is being freed
 	overdue        *binding   // see isOverdue
@@ -54,6 +56,7 @@ func (h *Holder) ClaimedBytes() int64 { return h.memory.claimed }
 // would not fit even alone, has its memory on top.
 func (h *Holder) applyLimit() {
 	m, limit := &h.memory, h.memory.wanted
+	m.logPositions = wire.LogPositions(h.config.Spec, h.config.Stage)
 	for i := 0; m.wanted < m.largest && i < len(h.bindings); i++ {
 		b := h.bindings[i]
 		soon := h.bytesOf(b, min(max(b.computed(), b.target)+2*h.chunkPositions, b.positions))
@@ -87,7 +90,7 @@ func (h *Holder) spare() int64 { return h.store.Spare() + h.spentBytes() }
 
 // committed is the memory that no new work can have: what running generations above batch work are expected
 // to grow to, and the results that are kept.
-func (h *Holder) committed() int64 { return h.stats.ReservedBytes + h.remnants.bytes }
+func (h *Holder) committed() int64 { return h.stats.ReservedBytes + h.committedResults() }
 
 // storeRoom is how much the store could grow before the limit itself is reached. It has its buffers also while
 // bindings are over a limit that was lowered, or a standby would be dropped on its way to the disk.
@@ -117,7 +120,9 @@ func (h *Holder) bytesOf(b *binding, positions int) int64 {
 func (h *Holder) takes(m *wire.Bind, now clock.Time) bool {
 	fieldsBytes := wire.FieldsBytes(m.Sampling.Fields)
 	shared := h.likelyShared(m, now)
-	size := func(positions int) int64 { return h.bytesFor(positions) + fieldsBytes - h.sharedBytes(shared) }
+	size := func(positions int) int64 {
+		return h.bytesFor(positions) + fieldsBytes - h.sharedBytes(shared, positions)
+	}
 	switch {
 	case h.bytesFor(m.Positions)+fieldsBytes > capacityOf(h.memory.largest):
 		return false
@@ -191,7 +196,7 @@ func (h *Holder) reserve(b *binding, counted bool) {
 	*total -= b.reserved
 	b.reserved = 0
 	if counted && !b.owner.absent {
-		b.reserved = h.bytesOf(b, max(b.expected, b.target, b.room))
+		b.reserved = h.bytesOf(b, max(b.expected, b.target, b.room)) - h.extraLogBytes(b)
 	}
 	*total += b.reserved
 	h.countRunning(b.base, b.countsAsRunning()-before)
@@ -272,6 +277,7 @@ func (h *Holder) runningFit() bool { return h.committed() <= h.capacity() }
 // insistOnRoom frees logs and standbys that are kept only for a failover, and reports whether a binding can then have some more bytes.
 func (h *Holder) insistOnRoom(b *binding, bytes int64, now clock.Time) bool {
 	h.takeBackUnused(b, bytes, now)
+	h.forgetExtraLogs(bytes)
 	if b.isBatch() { // it leaves what protects the higher tiers
 		h.lendUnused(bytes, now)
 		return h.free()+h.ownChunkBytes(b) >= bytes
@@ -356,7 +362,7 @@ func (h *Holder) makeRoomFor(b *binding, bytes int64, now clock.Time) bool {
 	} else {
 		h.makeRoom(bytes, now)
 	}
-	h.shelveForRoom(b, bytes, now)
+	h.depositForRoom(b, bytes, now)
 	return h.free() >= bytes
 }
 

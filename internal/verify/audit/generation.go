@@ -21,6 +21,7 @@ type generation struct {
 	earlier        uint64 // the generation that it goes on from
 	completion     uint64
 	requeued       bool
+	transcribed    bool // all the tokens that its stream had given
 	inexact        bool
 	batch          bool
 	ending         record.Ending
@@ -32,6 +33,8 @@ type generation struct {
 	reigns  []*binding
 	origins []origin
 	tokens  []entry
+	// followed is the longest history that its owner learned from a transcript, or 0.
+	followed int32
 }
 
 // binding is one binding as its owner and its holder saw it. A time is never if it did not come.
@@ -86,9 +89,11 @@ func (g *generation) add(p *Process, e *record.Event) {
 		g.owner, g.began, g.prompt, g.stages = p, e.At, e.Count, int(e.Value)
 		g.brought, g.inexact = e.Count-e.Stage, e.Name == record.Inexact
 		g.batch = e.Epoch.Number == record.Batch
-		g.earlier, g.requeued, g.completion = e.Source, e.From == 1, e.Binding
+		g.earlier, g.requeued, g.transcribed, g.completion = e.Source, e.From == 1, e.From == 2, e.Binding
 	case record.Emitted:
 		g.tokens = append(g.tokens, entry{kind: record.Emitted, at: e.At, value: e.Value, from: int32(e.From), to: int32(e.From + 1)})
+	case record.Followed:
+		g.followed = max(g.followed, int32(e.Count))
 	case record.Ended:
 		g.endings++
 		g.ended, g.ending, g.leftResults = min(g.ended, e.At), record.Ending(e.Value), e.Count == 1
