@@ -11,8 +11,12 @@ import (
 // that pause and come back show how long a silence means nothing, whether the gateways are late or this process is.
 // Lost gateways never come back, so however many there are, they lengthen no wait. See journal/a-cold-start-under-load.md.
 
-// pauseMemory is how long a pause counts.
-const pauseMemory = 2 * time.Second
+const (
+	// pauseMemory is how long a pause counts.
+	pauseMemory = 2 * time.Second
+	// A freeze is a silence of so many times the usual lateness, as leastFreeze is of so many beats.
+	freezeBeats = 7
+)
 
 // pause is how late a gateway's latest beats have come, at most.
 type pause struct{ late, until time.Duration }
@@ -34,6 +38,6 @@ func (w *watch) allowForStrain() {
 	}
 	w.freeze = max(leastFreeze, w.config.Silence/7)
 	if slices.Sort(lates); len(lates) > 1 {
-		w.freeze = max(w.freeze, min(leastFreeze/tick*lates[(len(lates)-1)/2], w.config.Silence, pulseTimeout))
+		w.freeze = max(w.freeze, min(freezeBeats*lates[(len(lates)-1)/2], w.config.Silence, pulseTimeout))
 	}
 }
