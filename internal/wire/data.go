@@ -177,6 +177,8 @@ func (*Detour) kind() uint8 { return kindDetour }
 // From the last stage there may follow a list of the notes of its last positions.
 type Copy struct {
 	Data
+	// InSumBefore is the checksum of the source's inputs up to From, if Count is not 0.
+	InSumBefore uint32
 	// CaughtUp says that the source had nothing more.
 	CaughtUp bool
 	// Exposed is as in the source's latest [Report].
@@ -190,6 +192,7 @@ type Copy struct {
 func (*Copy) kind() uint8 { return kindCopy }
 func (m *Copy) fields(c *codec.Codec) {
 	m.Data.fields(c)
+	c.Uint32(&m.InSumBefore)
 	moved, doubted := len(m.Makers) > 0, len(m.Doubts) > 0
 	c.Flags(&m.CaughtUp, &moved, &doubted)
 	if doubted {
@@ -206,6 +209,8 @@ type Chunk struct {
 	Stage  int
 	Key    Key
 	Number int // in its turn
+	// InSumBefore is the checksum of the inputs that came before it.
+	InSumBefore uint32
 	// Hinted means that owners are to be told of it. For is how long it may still be kept.
 	Hinted  bool
 	For     time.Duration
@@ -219,6 +224,7 @@ func (m *Chunk) fields(c *codec.Codec) {
 	c.Count(&m.Stage)
 	keyFields(c, &m.Key)
 	c.Count(&m.Number)
+	c.Uint32(&m.InSumBefore)
 	c.Flags(&m.Hinted, &m.Awaited)
 	m.Makers.fields(c)
 	codec.List(c, &m.Doubts, doubtFields)

@@ -150,7 +150,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, lasts time.Duration, now cloc
 			h.store.Release(c, false)
 		} else if end > begun {
 			c = h.store.Promise(b)
-			c.Number = number
+			c.Number, c.InSumBefore = number, b.inSums.at[end-size]
 			c.InSum, s.chunks[number], s.end = b.inSums.at[end], c, max(s.end, end)
 			h.store.Name(c, key, now+lasts)
 			h.stamp(c, b.makers, b.doubts.Below(end))

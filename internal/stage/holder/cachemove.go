@@ -97,7 +97,7 @@ func (h *Holder) takeCachedChunk(s *link.Session, m *wire.Chunk, bytes []byte, n
 		c = h.store.Promise(nil)
 		h.store.Allocate(c)
 		copy(c.Bytes, bytes)
-		c.InSum, c.Number = lastInSum(bytes), m.Number
+		c.InSumBefore, c.InSum, c.Number = m.InSumBefore, lastInSum(bytes), m.Number
 		h.store.Name(c, m.Key, now+min(m.For, h.config.KeepTurns))
 		h.stamp(c, h.withoutParted(withSender(m.Makers, s)), h.judgement.ledger.Receive(nil, m.Doubts))
 		h.store.Filled(c, now)

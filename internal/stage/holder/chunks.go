@@ -27,7 +27,7 @@ func (h *Holder) sendChunks(q *chunkSender, now clock.Time) (over bool) {
 		c := q.chunks[0]
 		if c.Ready() {
 			h.coder.SendWith(q.link, &wire.Chunk{
-				Stage: h.config.Stage, Key: c.Key(), Number: c.Number, Hinted: c.HintedUntil > 0 && h.draining, For: max(c.Expires()-now, 0),
+				Stage: h.config.Stage, Key: c.Key(), Number: c.Number, InSumBefore: c.InSumBefore, Hinted: c.HintedUntil > 0 && h.draining, For: max(c.Expires()-now, 0),
 				Makers: h.withoutParted(c.Makers), Doubts: c.Doubts.Send(q.link), Awaited: q.awaited,
 			}, c.Bytes)
 			h.windowOf(q.link).sent += len(c.Bytes)

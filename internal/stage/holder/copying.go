@@ -99,6 +99,9 @@ func (h *Holder) sendCopy(b *binding, f *feed, count int, payload []byte, buffer
 	if !slices.Equal(f.doubts, b.doubts) {
 		f.doubts, m.Doubts = b.doubts, b.doubts.Send(f.Link)
 	}
+	if count > 0 {
+		m.InSumBefore = b.inSums.at[m.From]
+	}
 	f.Skip(count)
 	payload = b.appendNotes(payload, m.From, f.Next())
 	h.windowOf(f.Link).sent += len(payload)
@@ -121,6 +124,10 @@ func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clo
 	}
 	b.doubts = h.judgement.ledger.Receive(b.doubts, m.Doubts)
 	if m.Count > 0 {
+		if m.InSumBefore != b.inSums.at[m.From] {
+			h.dropHeadStart(b, now)
+			return nil
+		}
 		if !h.hasRoomForCopy(b, m.From, m.From+m.Count, now) {
 			h.giveUp(b, wire.Full, now)
 			return nil

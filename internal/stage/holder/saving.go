@@ -84,7 +84,7 @@ func (h *Holder) finishSave(t *transfer, now clock.Time) {
 		h.copyPositions(c.Bytes, offset, t.bytes, s.next-t.start, count)
 		s.next += count
 		if offset+count == size || s.next == s.end && !b.unloading { // see joinTail
-			c.InSum = b.inSums.at[s.next]
+			c.InSumBefore, c.InSum = b.inSums.at[s.next-offset-count], b.inSums.at[s.next]
 			h.store.Filled(c, now)
 		}
 	}

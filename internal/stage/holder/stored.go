@@ -100,12 +100,14 @@ func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Ti
 		if c == nil {
 			break
 		}
-		if b.role == wire.Copying && !h.followSave(b, c) || !h.trusts(b, c) || !h.restoreNotes(b, c) {
+		// Only the checksum at the end is compared with the source's, so each chunk must follow from the one before.
+		if c.InSumBefore != b.inSums.latest || b.role == wire.Copying && !h.followSave(b, c) || !h.trusts(b, c) || !h.restoreNotes(b, c) {
 			h.store.Release(c, false)
 			break
 		}
 		h.hurrySave(c) // or it might be given up for making no progress, before the import has come that far
 		b.stored = append(b.stored, c)
+		b.inSums.skip(h.chunkPositions, c.InSum)
 		b.addMakers(c.Makers...)
 		b.doubts = b.doubts.With(c.Doubts)
 	}
@@ -118,10 +120,6 @@ func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Ti
 		return
 	}
 	b.loadTo, b.in.Cursor, b.found = length, length, length
-	if stored := length - b.baseLength(); stored > 0 {
-		b.inSums.at = append(b.inSums.at, make([]uint32, stored-1)...) // imports fill these in
-		b.inSums.push(b.stored[len(b.stored)-1].InSum)
-	}
 	if b.base != nil && b.reserved > 0 {
 		h.reserve(b, true)
 	}
@@ -160,6 +158,20 @@ func (h *Holder) tellFoundNothing(b *binding, now clock.Time) {
 	}
 }
 
+// dropHeadStart ends a standby that began with other inputs than its source had. An earlier stage computed one of
+// the two wrongly. The next standby must not begin the same way.
+func (h *Holder) dropHeadStart(b *binding, now clock.Time) {
+	for number := range b.found / h.chunkPositions {
+		if c := h.wholeChunk(b, number); c != nil {
+			h.store.Forget(c)
+		}
+	}
+	if b.base != nil {
+		h.delist(b.base)
+	}
+	h.giveUp(b, wire.Forked, now)
+}
+
 // storeCopy adds the positions of a copy to a binding's chunks.
 func (h *Holder) storeCopy(b *binding, from int, payload []byte, now clock.Time) {
 	if b.loadFrom == b.loadTo { // what it has so far may have been computed here
@@ -183,7 +195,7 @@ func (h *Holder) storeCopy(b *binding, from int, payload []byte, now clock.Time)
 		h.copyPositions(c.Bytes, offset, payload, position-from, count)
 		position += count
 		if offset+count == h.chunkPositions {
-			c.InSum = lastInSum(c.Bytes)
+			c.InSumBefore, c.InSum = b.inSums.at[number*h.chunkPositions], lastInSum(c.Bytes)
 			h.store.Filled(c, now)
 		}
 	}

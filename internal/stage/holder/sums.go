@@ -18,6 +18,12 @@ func newSums(expected int) sums { return sums{at: make([]uint32, 1, expected+1)}
 
 func (s *sums) push(sum uint32) { s.latest, s.at = sum, append(s.at, sum) }
 
+// skip adds some records of which only the last checksum is known. An import fills the others in.
+func (s *sums) skip(count int, last uint32) {
+	s.at = append(s.at, make([]uint32, count-1)...)
+	s.push(last)
+}
+
 func (s *sums) truncate(length int) { s.latest, s.at = s.at[length], s.at[:length+1] }
 
 // prefix returns a copy of the checksums up to a length.

@@ -150,7 +150,7 @@ func (h *Holder) joinTail(b *binding, tail *store.Chunk, now clock.Time) bool {
 	}
 	tail.Filler = nil
 	if offset+count == size {
-		tail.InSum = lastInSum(tail.Bytes)
+		tail.InSumBefore, tail.InSum = b.inSums.at[end-offset], lastInSum(tail.Bytes)
 		h.store.Filled(tail, now)
 	}
 	return true

@@ -21,8 +21,8 @@ type Chunk struct {
 	Bytes []byte
 	// Number is how many chunks come before it in its history.
 	Number int
-	// InSum is the checksum of the stage's input up to the chunk's end.
-	InSum uint32
+	// InSumBefore and InSum are the checksums of the stage's input up to the chunk's start and its end.
+	InSumBefore, InSum uint32
 	// Makers are the other holders whose engines the state has passed through.
 	Makers wire.Makers
 	Doubts trust.Doubts
