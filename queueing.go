@@ -35,8 +35,9 @@ type QueueStats struct {
 // queueing is a stream's part in that.
 type queueing struct {
 	// answerBy is when the request must have been accepted or refused, or 0 if it is not to be queued.
-	answerBy clock.Time
-	waiter   *queue.Waiter // guarded by the node's lock
+	answerBy  clock.Time
+	waiter    *queue.Waiter // guarded by the node's lock
+	arrivedAt clock.Time
 }
 
 func classOf(order *owner.Request) queue.Class {
@@ -47,8 +48,9 @@ func positionsOf(order *owner.Request) int { return len(order.Prompt) + order.Ma
 
 // admit has the request accepted, if need be after a wait, or returns its refusal.
 func (k *sink) admit(ctx context.Context, order *owner.Request, brought cursor.Receipt, mayQueue bool) error {
+	k.arrivedAt = clock.Now()
 	if wait := k.gateway.config.QueueTime; mayQueue && wait > 2*lastTryTime {
-		k.answerBy, order.MayQueue = clock.Now()+wait-lastTryTime, true
+		k.answerBy, order.MayQueue = k.arrivedAt+wait-lastTryTime, true
 	}
 	err := k.findOwner(ctx, order, brought)
 	if order.MayQueue && errors.Is(err, ErrOverloaded) {

@@ -1,6 +1,7 @@
 package baton
 
 import (
+	"cmp"
 	"runtime"
 	"strings"
 	"time"
@@ -87,10 +88,13 @@ func (k *sink) timeToken(wait time.Duration) {
 	if k.tier == Batch {
 		return
 	}
-	phases, whole := &k.gateway.phases, timesheet.FirstWhole
+	phases := &k.gateway.phases
 	if k.midStream() {
-		whole = timesheet.Whole
+		phases[timesheet.Whole].Add(wait, 1)
+	} else {
+		admission := k.story.beganAt - cmp.Or(k.arrivedAt, k.story.beganAt)
+		phases[timesheet.FirstQueue].Add(admission, 1)
+		phases[timesheet.FirstWhole].Add(admission+wait, 1)
 	}
-	phases[whole].Add(wait, 1)
 	phases[timesheet.Sending].Add(time.Duration(k.gateway.deliveryWait.Load()), 1)
 }

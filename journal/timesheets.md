@@ -19,6 +19,8 @@ Only the last was built. A look asks every gateway and 128 stages a second, thos
 
 **Baton's share, when the engine is in the same process.** The kernel gives one figure for both. A call that blocks uses no CPU, and one that computes uses all. So one call in 100 ms has its CPU measured, and that ratio is applied to all calls. Measuring every call would be two system calls for a step of 13 µs.
 
+**Waits for a core do not add up.** A starved stage and its starved Python engine both waited during calls. The sum exceeded the calls' time, and the model read 0% though it had run for a quarter of the time. Waits within calls now count as one proportion.
+
 **A round trip is not the network's.** The first version took the mean round trip, limited by the kernel's own queueing figure. On a starved machine it showed 12 ms between processes of one host: a reader that is late also has its kernel acknowledge late. Now the time beyond the quickest trip counts only if it stood for a quarter of a second and the kernel saw it, or if packets were lost. A gateway that lacked a core 96% of the time still showed 11 ms, so a starved process's links are left out altogether.
 
 **A starved gateway looks idle.** The first version added up how late the node's timer rang. That found a gateway beside busy programs (91% of its time without a core), and missed one that was stopped for 70 ms in every 100: the page said Healthy, and 0%. Clients had left that gateway, so its timer rang twice a second, in step with the stops. Now a gateway tries to wake at random moments, 20 times a second, and counts those that it misses by 4 ms. The same fault reads 67%.
@@ -63,6 +65,7 @@ The cost is the share of CPU profile samples in the counting and answering code,
 
 ## What is left
 
+- The gateway that somebody looks at works in proportion to the fleet, as it already did to list it. Summing 2,000 sheets with a slow link among them took 0.11 to 0.14 s a round, on a busy machine.
 - A trace has only the gateway's round trips, so it misses a slow link between two stages. Telling the owner would take a message.
-- A first token's phases overlap, since a long prompt is in several stages at once. The wait in a gateway's queue, before acceptance, is not among them.
+- A first token's phases overlap, since a long prompt is in several stages at once.
 - A stream that runs in another cell brings no times of silence with its moves.

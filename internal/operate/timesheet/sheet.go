@@ -57,6 +57,7 @@ const (
 	Queue                // waiting for the model
 	Compute              // in the model
 	// FirstQueue and FirstCompute take the place of the last two for a first token. They are of its whole prompt.
+	// A gateway's FirstQueue is the wait to be accepted.
 	FirstQueue
 	FirstCompute
 	Sending // waiting to be written to its client

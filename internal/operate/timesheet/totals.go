@@ -103,15 +103,15 @@ func (t *Totals) stagesTime(old *Totals, hop time.Duration) Spent {
 	span, busy := t.At-old.At, t.Busy-old.Busy
 	ran, starved := t.Ran-old.Ran, t.Starved-old.Starved
 	ranInCalls := min(part(busy, t.SampleRan-old.SampleRan, t.SampleTook-old.SampleTook), ran)
-	// A process waits for a core where it runs. An engine's threads wait side by side, so theirs counts as a proportion.
-	starvedInCalls := part(starved, ranInCalls, ran)
-	engineRan, engineQueued := max(t.Engine.Ran-old.Engine.Ran, 0), max(t.Engine.Queued-old.Engine.Queued, 0)
-	engineStarved := min(part(busy, engineQueued, engineRan+engineQueued), engineQueued)
+	// A process waits for a core where it runs. In a call, its threads and the engine's wait side by side, so that counts as a proportion.
+	starvedBetween := part(starved, ran-ranInCalls, ran)
+	computed, queued := ranInCalls+max(t.Engine.Ran-old.Engine.Ran, 0), starved-starvedBetween+max(t.Engine.Queued-old.Engine.Queued, 0)
+	starvedInCalls := min(part(busy, queued, computed+queued), queued)
 
 	b := budget{left: span}
-	b.spend(Model, busy-starvedInCalls-engineStarved)
+	b.spend(Model, busy-starvedInCalls)
 	b.spend(Baton, ran-ranInCalls)
-	b.spend(Core, starved+engineStarved)
+	b.spend(Core, starvedInCalls+starvedBetween)
 	b.spend(Disk, part(b.left, t.Reading-old.Reading, span))
 	// An input that ends a gap was on the network for the last of it.
 	var onNetwork time.Duration

@@ -30,6 +30,9 @@ func TestTimeGoesToItsUses(t *testing.T) {
 		"a starved engine of 8 threads": {
 			Totals{Busy: 80 * ms, Ran: 5 * ms, SampleTook: ms, Engine: cputime.Usage{Ran: 160 * ms, Queued: 480 * ms}}, "20 5 60 0 0 15",
 		},
+		"a starved engine beside a starved stage": {
+			Totals{Busy: 80 * ms, Ran: 5 * ms, Starved: 50 * ms, SampleTook: 20 * ms, SampleRan: ms, Engine: cputime.Usage{Ran: 16 * ms, Queued: 40 * ms}}, "16 1 74 0 0 9",
+		},
 		"a slow disk":             {Totals{Busy: 20 * ms, Reading: 100 * ms}, "20 0 0 0 80 0"},
 		"a far source":            {far, "20 0 0 20 0 60"},
 		"estimates that overlap":  {Totals{Busy: 90 * ms, Ran: 30 * ms, Starved: 30 * ms, SampleTook: ms}, "90 10 0 0 0 0"},

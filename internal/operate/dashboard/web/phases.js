@@ -3,7 +3,7 @@
 
 import { bar, duration, element, fill, find, keys, number } from "./dom.js";
 
-const words = { network: "on the network", unread: "waiting to be read", queue: "waiting for the model", model: "in the model", sending: "waiting to be sent" };
+const words = { network: "on the network", unread: "waiting to be read", queue: "queued", model: "in the model", sending: "waiting to be sent" };
 /** @type {(keyof Spread)[]} */
 const columns = ["typical", "slowest"];
 
