@@ -2,6 +2,33 @@
 
 Each entry records one design decision: the problem, what was tried, and what was measured. An entry describes the code as it was when it was written. [bugs/](bugs) has one entry for each bug.
 
+## Start with these twenty
+
+| To learn | Read |
+| --- | --- |
+| How a stage is replaced with no step run twice | [Failover that nobody notices](failover.md) |
+| The four ways in which that promise still broke | [Steps that ran twice on healthy stages](takeover.md) |
+| Why a wrong decision can cost only time | [Safety apart from policy](policy.md) |
+| Why a broken connection costs no failover | [Reliable sessions](sessions.md) |
+| How a gateway tells a machine's loss from its own fault | [Witnesses](witnesses.md) |
+| Why verdicts on a lost zone were slow | [A silent machine is one fact](silence-is-one-fact.md) |
+| How a machine that computes wrongly is found | [A book of answers in place of votes](book-of-answers.md) |
+| How copies of state share the network with tokens | [Pacing copies](pacing-copies.md) |
+| What admission keeps free | [Room for a loss](room-for-a-loss.md) |
+| Why losing a third of the machines once took 29 s | [Why a large loss collapsed](large-losses.md) |
+| How a gateway's costs stop growing with the fleet | [Dividing the fleet into cells](dividing-into-cells.md) |
+| Why busy gateways lost their names | [A node's lock](the-lock.md) |
+| Why etcd's own leases are not used | [Leases from guarded writes](directory-leases.md) |
+| How streams go on with no directory | [Leases that a jury extends](jury.md) |
+| How stock clients survive a gateway's loss | [The proxy](proxy.md) |
+| How a real engine gives the same bits in any batch | [Exact answers on llama.cpp](llama-cpp-exactness.md) |
+| How rare interleavings are tested | [The simulator](simulator.md) |
+| How a step that ran twice would be noticed | [The record and its checker](checker.md) |
+| What a step costs, and why | [The cost of a step](cost-of-a-step.md) |
+| What limits 2,000 stages and 100,000 streams | [Where the time goes at full size](where-the-time-goes-ea9b975e.md) |
+
+All entries follow, by subject.
+
 ## The protocol
 
 - [Reliable sessions under the protocol](sessions.md)
@@ -144,6 +171,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Cordons and shares that need no restart](live-control.md)
 - [The Helm chart](helm-chart.md)
 - [Traces by OpenTelemetry, and counting tokens](telemetry.md)
+- [Showing where the time goes](timesheets.md)
 
 ## Checking the promises
 
@@ -181,15 +209,19 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Calls, windows and copies at a real model's sizes](real-sizes.md)
 - [2,000 stages and 100,000 streams](full-size-run.md)
 - [Where the time goes at full size: release ea9b975e](where-the-time-goes-ea9b975e.md)
+- [Where the time goes at full size: the second table](where-the-time-goes-2.md)
 - [Figures of earlier commits](earlier-figures.md)
 - [The goals, and what was measured](last-measurements.md)
 - [What the missed goals are made of](tracing-the-misses.md)
 - [The last run of the cases](last-cases.md)
 - [What became of the bugs of 95bd87c2](bugs-of-95bd87c2.md)
 - [The tests that their fixes changed](checking-changed-tests-2.md)
+- [Checking the tests that were changed, a third time](checking-changed-tests-3.md)
 
 ## The code and the manual
 
 - [What each mechanism gains by itself](mechanisms.md)
 - [Looking for mechanisms to delete](simplifying.md)
+- [What the redesigns deleted and added](size.md)
 - [Folders by part, and a manual by task](layout-and-manual.md)
+- [A newcomer's trial](newcomer.md)
