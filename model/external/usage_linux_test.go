@@ -25,5 +25,7 @@ func TestAnEnginesOwnCPUAndMemoryCanBeRead(t *testing.T) {
 		t.Errorf("the processes %v had used %+v, and now %+v", pids, before, usage)
 	}
 	engine.(model.Freezable).Abandon(errors.New("the test is over"))
-	<-ended
+	if err := <-ended; !errors.Is(err, model.ErrEngineLost) {
+		t.Errorf("the call ended with %v", err)
+	}
 }
