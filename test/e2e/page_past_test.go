@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -118,7 +119,8 @@ func TestLivePageListsCrashesInAnOutageAsTheyHappen(t *testing.T) {
 		r.kill(victim)
 		awaitLosses(victim, 2)
 		for crashes := 1; crashes <= 2; crashes++ {
-			time.Sleep(time.Second) // it saves its incidents twice a second
+			time.Sleep(time.Second) // with its restart, that keeps two crashes apart
+			r.awaitSaved(2, crashes-1)
 			r.kill("gateway/0")
 			page.awaitVerdict("Unknown")
 			r.start("gateway/0")
@@ -129,5 +131,20 @@ func TestLivePageListsCrashesInAnOutageAsTheyHappen(t *testing.T) {
 		page.awaitVerdict("Healthy")
 		awaitLosses("gateway/0", 2)
 		awaitLosses(victim, 2)
+	})
+}
+
+// awaitSaved waits until a running gateway has its pulse, and some file has so many losses of stages and of gateways.
+func (r *rig) awaitSaved(stages, gateways int) {
+	r.t.Helper()
+	r.awaitFile("live-*.pulse", "gateway/0")
+	eventually(r.t, func() error {
+		files, _ := filepath.Glob(filepath.Join(r.dir, "history", "live-*.json"))
+		for _, file := range files {
+			if text := readText(r.t, file); strings.Count(text, "stage-lost") >= stages && strings.Count(text, "gateway-lost") >= gateways {
+				return nil
+			}
+		}
+		return fmt.Errorf("the losses are in none of %v", files)
 	})
 }

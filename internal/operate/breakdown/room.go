@@ -1,6 +1,7 @@
 package breakdown
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -27,6 +28,7 @@ func roomOf(report status.Report, model string, gatewaysBusy float64) (room Room
 	isOut := func(p status.Process) bool { return p.ModelName != model || p.State != status.Serving }
 	report.Gateways, report.Endpoints = slices.DeleteFunc(slices.Clone(report.Gateways), isOut), slices.DeleteFunc(slices.Clone(report.Endpoints), isOut)
 	report.Needs = slices.DeleteFunc(slices.Clone(report.Needs), func(n status.Need) bool { return n.ModelName != model })
+	slices.SortStableFunc(report.Needs, func(a, b status.Need) int { return cmp.Compare(b.Load, a.Load) }) // of equal needs, the fullest is named
 	room.Load, room.Short = moreLoad(report, gatewaysBusy)
 	room.Loss, room.Exposed = worstLoss(report)
 	return room

@@ -26,6 +26,10 @@ func TestTheRoomIsThatOfTheShortestStageAndTheWorstLoss(t *testing.T) {
 			Load: "At least 7 times this load fits: the gateways are busy 10% of the time",
 			Loss: "Any one zone can be lost: without z0, stage 0 would be 5% full",
 		}: func(r *status.Report) { r.Needs = []status.Need{{ModelName: "m", Load: 0.2, Needed: 0.5}} },
+		{
+			Load: "At least 3 times this load fits: stage 2 has 6, and needs 2.0" + reserve,
+			Loss: "Any one zone can be lost: without z0, stage 2 would be 30% full",
+		}: func(r *status.Report) { need(r, 1.2, 2) },
 		{Loss: "The loss of zone z0 would leave no gateway", Exposed: true}: func(r *status.Report) { r.Gateways = r.Gateways[:1] },
 		{Loss: "The loss of zone z1 would leave no process for stage 3", Exposed: true}: func(r *status.Report) {
 			r.Endpoints = slices.DeleteFunc(r.Endpoints, func(p status.Process) bool { return p.Stage == 3 && p.Zone != "z1" })
