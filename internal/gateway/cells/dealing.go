@@ -30,8 +30,8 @@ type dealing struct {
 	stirredAt, dealBy clock.Time
 	// gatheredAt ends the time in which gateways are still coming, which lasts until gatherBy at most.
 	gatheredAt, gatherBy clock.Time
-	// The members of the first view came at viewedAt. Stages that came later keep the fleet growing until growsUntil.
-	viewedAt, growsUntil clock.Time
+	// The members of the first view came at viewedAt. Bursts of later stages last until the other two: see noteStage.
+	viewedAt, growsUntil, startsUntil clock.Time
 }
 
 // count adds a member to the fleet, or with -1 takes it away.
@@ -47,20 +47,31 @@ func (l *Layout) count(m *member, sign int, now clock.Time) {
 	l.stirredAt = now
 }
 
-// noteStage counts a new stage as growth for so long that only stages which would fill two cells within maxUnsettled keep
-// the fleet growing. So those that trickle in are used at once.
-func (l *Layout) noteStage(now clock.Time) {
-	if now > l.viewedAt {
-		l.growsUntil = min(max(l.growsUntil, now)+maxUnsettled/2/time.Duration(l.size.Stages), now+growthPause)
+// noteStage counts a stage's new process as part of a burst for so long that a burst lasts only while stages come fast
+// enough to make the whole fleet, or two cells, within maxUnsettled. So those that trickle in are used at once.
+func (l *Layout) noteStage(hasNewName bool, now clock.Time) {
+	if now <= l.viewedAt {
+		return
+	}
+	extend := func(until clock.Time) clock.Time {
+		return min(max(until, now)+maxUnsettled/time.Duration(max(2*l.size.Stages, len(l.members))), now+growthPause)
+	}
+	if l.startsUntil = extend(l.startsUntil); hasNewName {
+		l.growsUntil = extend(l.growsUntil)
 	}
 }
 
-// Forming reports whether stages are pouring into a fleet that may be divided, in this gateway's first minute. Any cell
+// Forming reports whether new stages are pouring into a fleet that may be divided, in this gateway's first minute. Any cell
 // that it used now would be dealt anew in a moment, and leave it with links and streams all over the fleet.
-func (l *Layout) Forming(now clock.Time) bool {
+func (l *Layout) Forming(now clock.Time) bool { return l.inBurst(l.growsUntil, now) }
+
+// Starting is Forming for stages that may also have had their names before, as when the whole fleet restarts.
+func (l *Layout) Starting(now clock.Time) bool { return l.inBurst(l.startsUntil, now) }
+
+func (l *Layout) inBurst(until, now clock.Time) bool {
 	gateways := l.byRole[gatewayRole]
 	mayDivide := gateways >= 2*l.size.Gateways || len(l.members)-gateways >= l.size.Stages
-	return mayDivide && now < min(l.growsUntil, l.viewedAt+maxUnsettled)
+	return mayDivide && now < min(until, l.viewedAt+maxUnsettled)
 }
 
 func (l *Layout) noteGateway(now clock.Time) {

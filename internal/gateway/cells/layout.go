@@ -174,6 +174,7 @@ func (l *Layout) Put(record directory.Record, info roster.Info, now clock.Time) 
 		l.noteGateway(now)
 	} else {
 		l.onHost[info.Host]++
+		l.noteStage(p.member.processes == 1, now)
 	}
 }
 
@@ -181,9 +182,8 @@ func (l *Layout) Put(record directory.Record, info roster.Info, now clock.Time) 
 func (l *Layout) memberAt(holder string, at position, now clock.Time) *member {
 	name := roster.PublicName(holder)
 	m := l.members[name]
-	isNew := m == nil
 	switch {
-	case isNew:
+	case m == nil:
 		m = &member{name: name}
 		l.members[name] = m
 	case m.position == at, holder != name: // a successor stays in the cell of the holder that it relieves, until it has the name
@@ -196,9 +196,7 @@ func (l *Layout) memberAt(holder string, at position, now clock.Time) *member {
 		}
 	}
 	m.position = at
-	if l.count(m, 1, now); isNew && at.role != gatewayRole {
-		l.noteStage(now)
-	}
+	l.count(m, 1, now)
 	l.seat(m)
 	return m
 }

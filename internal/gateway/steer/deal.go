@@ -55,5 +55,11 @@ func (s *Gateway) AwaitsDeal() bool { return s.scope.awaitsDeal }
 // needsDeal is false for a gateway with no seat and no directory, which has the cell that all others assume for it.
 func (s *Gateway) needsDeal(now clock.Time) bool {
 	c := &s.scope
-	return c.Outgrown(now) || c.Forming(now) || c.self != nil && !c.self.Seated() && !s.links.DirectoryIsLate(now)
+	return c.Outgrown(now) || c.Forming(now) || s.awaitsStages(now) || c.self != nil && !c.self.Seated() && !s.links.DirectoryIsLate(now)
+}
+
+// awaitsStages reports whether the gateway starts together with a crowd of stages. It would otherwise borrow the first
+// ones from every cell, and put all waiting resumes on them.
+func (s *Gateway) awaitsStages(now clock.Time) bool {
+	return s.admission.accepted == 0 && s.scope.Starting(now)
 }

@@ -200,13 +200,24 @@ func (s *Gateway) updateCells(now clock.Time) bool {
 	for back := range serves {
 		c.served[c.behind(back)] = true
 	}
-	for _, l := range s.view.listed {
-		if c.Forming(now) && l.HeardAt == 0 && l.peer.Session() == nil { // it came before the gateway could tell
-			s.release(l)
-		}
+	if s.awaitsStages(now) {
+		s.startAfresh()
 	}
 	s.contacts = s.findContacts()
 	return true
+}
+
+// startAfresh forgets what a gateway has listed before it could tell that the fleet is starting, unless that has answered.
+func (s *Gateway) startAfresh() {
+	c := &s.scope
+	clear(c.borrowed)
+	clear(c.visited)
+	c.loans = nil
+	for _, l := range s.view.listed {
+		if l.HeardAt == 0 {
+			s.release(l)
+		}
+	}
 }
 
 // tendScope follows what changes with no word from the directory.

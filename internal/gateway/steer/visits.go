@@ -67,9 +67,9 @@ func (s *Gateway) visit(where owner.Whereabouts, now clock.Time) error {
 	}
 	isListed := func(cell int) bool {
 		_, visited := c.visited[cell]
-		return visited || c.served[cell] && !c.Forming(now)
+		return visited || c.served[cell]
 	}
-	if !slices.ContainsFunc(g.cells, isListed) && (len(c.visited) >= maxVisited || c.Forming(now)) {
+	if s.awaitsStages(now) || len(c.visited) >= maxVisited && !slices.ContainsFunc(g.cells, isListed) {
 		return &placement.OverloadedError{Cause: "this gateway cannot reach the stream's cell now", RetryAfter: time.Second}
 	}
 	s.visitCells(g.cells, now)
