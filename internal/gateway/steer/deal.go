@@ -1,6 +1,7 @@
 package steer
 
 import (
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/cells"
@@ -58,8 +59,9 @@ func (s *Gateway) needsDeal(now clock.Time) bool {
 	return c.Outgrown(now) || c.Forming(now) || s.awaitsStages(now) || c.self != nil && !c.self.Seated() && !s.links.DirectoryIsLate(now)
 }
 
-// awaitsStages reports whether the gateway starts together with a crowd of stages. It would otherwise borrow the first
-// ones from every cell, and put all waiting resumes on them.
+// awaitsStages reports whether the gateway starts together with a crowd of stages, and has none yet. It would otherwise
+// borrow the first ones from every cell, and put all waiting resumes on them.
 func (s *Gateway) awaitsStages(now clock.Time) bool {
-	return s.admission.accepted == 0 && s.scope.Starting(now)
+	heard := func(l *listing) bool { return l.HeardAt > 0 }
+	return s.admission.accepted == 0 && s.scope.Starting(now) && !slices.ContainsFunc(s.view.listed, heard)
 }

@@ -207,16 +207,14 @@ func (s *Gateway) updateCells(now clock.Time) bool {
 	return true
 }
 
-// startAfresh forgets what a gateway has listed before it could tell that the fleet is starting, unless that has answered.
+// startAfresh forgets what a gateway has listed before it could tell that the fleet is starting.
 func (s *Gateway) startAfresh() {
 	c := &s.scope
 	clear(c.borrowed)
 	clear(c.visited)
 	c.loans = nil
 	for _, l := range s.view.listed {
-		if l.HeardAt == 0 {
-			s.release(l)
-		}
+		s.release(l)
 	}
 }
 

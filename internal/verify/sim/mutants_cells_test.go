@@ -26,7 +26,7 @@ var cellsMutants = []policyMutant{
 		{"gateway/cells/dealing.go", "return mayDivide &&", "return false && mayDivide &&"},
 	}},
 	{"a trickle is no growth", "TestStagesThatTrickleInAreUsedAtOnce", []patch{
-		{"gateway/cells/dealing.go", "maxUnsettled/2/time.Duration(l.size.Stages)", "maxUnsettled"},
+		{"gateway/cells/dealing.go", "maxUnsettled/time.Duration(max(2*l.size.Stages, len(l.members)))", "maxUnsettled"},
 	}},
 	{"few cells are visited", "TestTheFirstGatewayToReturnDoesNotDialEveryResumesCell", []patch{
 		{"gateway/steer/visits.go", "maxVisited = 2", "maxVisited = 8"},
