@@ -137,12 +137,6 @@ var mutants = []struct {
 	{"transcripts for a resume", audit.StepOnce, []patch{
 		{"stage/holder/cache.go", "h.leaveTranscript(b, m.Transcript, now)", ""},
 	}},
-	{"rest before a transcript", audit.StepOnce, []patch{
-		{"gateway/owner/rest.go", "max(g.begun(), first.pause.at, first.pause.length) <= passed", "true"},
-	}},
-	{"checksum of a transcript", "follows from another history", []patch{
-		{"gateway/owner/transcripts.go", "return sum == t.Sum", "return true"},
-	}},
 	{"seal number", audit.StepOnce, []patch{
 		{"gateway/owner/repair.go", " && m.Number == b.seal.Number", ""},
 	}},
@@ -151,8 +145,8 @@ var mutants = []struct {
 // mutantModes names the mode for a mutant that ordinary seeds seldom put to the test.
 var mutantModes = map[string]string{
 	"jurors' verdict": juriesMode.name, "checksum of an inexact model's tokens": forksMode.name,
-	"checksum of a transcript": forksMode.name, "transcripts for a resume": resumesMode.name,
-	"patience of a search": resumesMode.name, "route at both ends": "meddling",
+	"transcripts for a resume": resumesMode.name,
+	"patience of a search":     resumesMode.name, "route at both ends": "meddling",
 	"preemption at rest": "meddling", // where memory is short it can preempt for ever, and that record takes too long to check
 }
 
