@@ -32,7 +32,6 @@ type connection struct {
 
 	// waits is odd from when we wait for the gateway until it says something. A caller that stops reading so sees no silence.
 	waits    atomic.Uint64
-	spokeAt  atomic.Int64 // in Unix microseconds
 	answered atomic.Bool
 	movable  atomic.Bool   // it has brought a token
 	mark     atomic.Uint32 // of the request's ticket
@@ -105,12 +104,9 @@ func (c *connection) Read(p []byte) (int, error) {
 	n, err := c.reply.Body.Read(p)
 	if n > 0 {
 		c.waits.Add(1)
-		c.noteSpeech()
 	}
 	return n, err
 }
-
-func (c *connection) noteSpeech() { c.spokeAt.Store(time.Now().UnixMicro()) }
 
 // waitsInLine reports whether the gateway says that it is working on this request or, if its last line
 // leaves that open, on one of about its age. Sending it again would only lose its place, or its upload.

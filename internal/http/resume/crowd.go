@@ -1,9 +1,7 @@
 package resume
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"time"
 )
 
@@ -18,22 +16,6 @@ const (
 	// turnPatience keeps resumes that some gateway holds for long from holding up the others.
 	turnPatience = 500 * time.Millisecond
 )
-
-// loss is a connection that the watch is about to hang up on.
-type loss struct {
-	*connection
-	cause      error
-	lastSpoken int64
-}
-
-// hangUpInOrder begins with the streams that have waited longest. A crowd takes some time to resume, and their last
-// tokens are up to a whole token's time apart.
-func hangUpInOrder(lost []loss) {
-	slices.SortFunc(lost, func(a, b loss) int { return cmp.Compare(a.lastSpoken, b.lastSpoken) })
-	for _, l := range lost {
-		l.hangUp(l.cause)
-	}
-}
 
 // awaitTurn is for gateways that are near. Over a long path, so few at a time would be too slow.
 func (w *watch) awaitTurn(ctx context.Context) (done func()) {

@@ -32,7 +32,6 @@ func (s *Stream) intercept(raw []byte) (left []byte) {
 	}
 	s.Shortcut.End()
 	s.conn.waits.Add(2) // it has spoken, and we wait again
-	s.conn.noteSpeech()
 	if len(rest) == 0 {
 		return nil
 	}

@@ -94,7 +94,6 @@ func (w *watch) look() {
 			reached[g.serves.Model] = true
 		}
 	}
-	var lost []loss
 	for _, g := range w.gateways {
 		g.othersAnswered += tick
 		if w.everHeard && !answering.mayHave(g) {
@@ -105,8 +104,8 @@ func (w *watch) look() {
 		for c := range g.connections {
 			c.countSilence()
 			if cause := w.verdict(c, machineIsLost); cause != nil && c.ctx.Err() == nil {
-				lost = append(lost, loss{c, cause, c.spokeAt.Load()})
 				g.carrier.retire()
+				c.hangUp(cause)
 				g.counts.Silent++
 				g.untold.silent++
 			}
@@ -114,7 +113,6 @@ func (w *watch) look() {
 		w.shed(g)
 		w.tellCuts(g)
 	}
-	hangUpInOrder(lost)
 	w.gateways = slices.DeleteFunc(w.gateways, func(g *gateway) bool {
 		done := g.retired && len(g.connections) == 0
 		if done {
