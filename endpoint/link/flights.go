@@ -29,13 +29,14 @@ type flight struct {
 	window int
 	last   uint64 // its last frame
 	// If several of its frames left at once, then first is the first of those, and they have so many bytes after it.
-	first     uint64
-	bytes     int
-	sentAt    clock.Time
-	firstAt   clock.Time // when the peer had the first, by its clock
-	carried   int        // in flights, since one was last slow
-	thinUntil clock.Time
-	spread    int // how many flights in a row have been
+	first       uint64
+	bytes       int
+	sentAt      clock.Time
+	firstAt     clock.Time // when the peer had the first, by its clock
+	carried     int        // in flights, since one was last slow
+	carriedFrom clock.Time
+	thinUntil   clock.Time
+	spread      int // how many flights in a row have been
 }
 
 func (s *Session) window() int {
@@ -69,18 +70,36 @@ func (s *Session) Room() int {
 	return s.window() / 2
 }
 
+// MetQueues reports whether the network has ever held up a packet of this session's table. Until then a sender that
+// has a window of its own, as copies do, needs no [Session.Room]. So a fast network never pays for their flights.
+func (s *Session) MetQueues() bool { return s.table.cable.queued }
+
 // SentBulk must follow each message that had [Session.Room].
 func (s *Session) SentBulk() {
-	if s.provedFast() || !s.out.open() {
+	if s.provedFast() || s.closed {
 		return
 	}
-	if s.out.bytes >= s.window() && len(s.out.frames) > 0 {
-		s.flight.last, s.flight.first = s.out.last()+1, 0
-		s.flight.carried += s.window()
+	last := s.out.last()
+	if s.out.open() { // a loan has closed its frame
+		last++
+	}
+	if s.out.bytes >= s.window() && last > s.out.acked+1 {
+		s.flight.last, s.flight.first = last, 0
+		s.countFlight()
 	}
 	if s.out.used-s.out.start >= s.window()/2 {
 		s.out.closeFrame()
 	}
+}
+
+// countFlight adds a flight to the proof that a path is fast. A shaped cable lets separate bursts through at any speed,
+// so where there are queues the whole proof must come within thinWindow.
+func (s *Session) countFlight() {
+	f := &s.flight
+	if f.carried == 0 || s.MetQueues() && s.table.now-f.carriedFrom > thinWindow {
+		f.carried, f.carriedFrom = 0, s.table.now
+	}
+	f.carried += s.window()
 }
 
 // noteFlown follows the sending of the frames after some number.
@@ -91,13 +110,14 @@ func (s *Session) noteFlown(after uint64, now clock.Time) {
 	}
 	f.first, f.bytes, f.sentAt, f.firstAt = 0, 0, now, 0
 	for _, frame := range s.out.frames[after+1-s.out.acked : f.last-s.out.acked] {
-		f.first, f.bytes = after+1, f.bytes+len(frame.bytes)
+		f.first, f.bytes = after+1, f.bytes+frame.size()
 	}
 }
 
 // noteLanded follows an acknowledgement, which the peer sent at some time by its clock.
 func (s *Session) noteLanded(at, now clock.Time) {
-	f := &s.flight
+	f, c := &s.flight, &s.table.cable
+	c.queued = c.queued || s.NetworkWait(flightWait/2) > flightWait/2
 	if f.first == 0 || s.out.acked < f.first {
 		return
 	}

@@ -48,6 +48,7 @@ const (
 	// Source is the generation that it goes on from, or 0. From is 1 if the owner itself had preempted that one.
 	// Binding stands for the completion, which its resumes share. Older records have 0.
 	// Stage is how many tokens of the history the stream itself had given, before its owner launched it again.
+	// From is 2 if all of those came from a transcript.
 	// Name is [Inexact] if the model is. Older records do not say. Epoch.Number is [Batch] for batch work.
 	Began Kind = iota + 16
 	// Placed: Binding was sent to the holder of Name and Epoch, whose instance is Value, for Stage.
@@ -60,9 +61,12 @@ const (
 	// Emitted: the token Value took place From in the history and went to the client.
 	Emitted
 	// Ended: the generation is over. Value is an [Ending]. Count is 1 if holders were told to keep its results for a resume.
+	// From is 1 if it had come to rest, so that those are only a transcript.
 	Ended
 	// Told: the owner heard that Binding, of Stage, has Count positions of a long prompt or rebuild. Older records lack it.
 	Told
+	// Followed: the owner learned the history up to the length Count from the transcript of an earlier generation.
+	Followed
 )
 
 // Events of a holder. All have Generation, Stage and Binding. Most cover Count positions from From.

@@ -3,9 +3,9 @@ package wire
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 	"time"
 
+	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/model"
@@ -106,6 +106,7 @@ type Unsubscribe struct{ Pair }
 func (*Unsubscribe) kind() uint8 { return kindUnsubscribe }
 
 // Data carries positions of a log. Its payload is their outputs, and from the last stage then the last one's note.
+// A token that the owner may lack comes last in its message, if the request has notes.
 // If [SumsTokens] holds, the log's checksum at each position comes first.
 type Data struct {
 	Pair
@@ -226,20 +227,25 @@ func (m *Chunk) fields(c *codec.Codec) {
 
 // Remnant carries the results of an ended stream from a draining holder to its heir, which keeps them For a while.
 // Its payload is the checksums of Length inputs, those of as many outputs, the outputs from First on, and any notes.
+// If the stream came to rest, the payload is a [Transcript], and only Stage, Binding, Tag, the times and the flags are set.
 type Remnant struct {
 	Stage               int
 	Binding, Generation uint64
 	Earlier             uint64     // as in the [Bind] that made it
 	AcceptedAt          clock.Time // likewise
 	Tag                 Tag
-	Seen, Stop          Mark
+	Seen                Mark
 	Prompt, Length      int
 	First               int
-	For, FirmFor        time.Duration // after FirmFor, they may leave the memory
-	Cut, Replaced       bool          // its stream was, or else its binding
-	Deposit             bool          // it goes by way of an owner, since there is no heir yet
-	InNotes             NoteLog       // see KeepsNotes
-	Makers              Makers        // as in [Copy]
+	TokensFrom          int // the first position whose token and note the last stage has
+	NoteBytes           int // as in [Bind]
+	For                 time.Duration
+	At                  clock.Time // by the sender's clock; For counts from then
+	AtRest              bool
+	Cut, Replaced       bool    // its stream was, or else its binding
+	Deposit             bool    // it goes by way of an owner, since there is no heir yet
+	InNotes             NoteLog // see KeepsNotes
+	Makers              Makers  // as in [Copy]
 }
 
 func (*Remnant) kind() uint8 { return kindRemnant }
@@ -251,13 +257,14 @@ func (m *Remnant) fields(c *codec.Codec) {
 	c.Duration(&m.AcceptedAt)
 	m.Tag.fields(c)
 	m.Seen.fields(c)
-	m.Stop.fields(c)
 	c.Count(&m.Prompt)
 	c.Count(&m.Length)
 	c.Count(&m.First)
 	c.Span(&m.For)
-	c.Span(&m.FirmFor)
-	c.Flags(&m.Cut, &m.Replaced, &m.Deposit)
+	c.Duration(&m.At)
+	c.Count(&m.TokensFrom)
+	c.Count(&m.NoteBytes)
+	c.Flags(&m.Cut, &m.Replaced, &m.Deposit, &m.AtRest)
 	m.Makers.fields(c)
 	m.InNotes.fields(c)
 }
@@ -269,27 +276,32 @@ const (
 	RemnantOverhead = 256
 )
 
+// Left is how long the results are still to be kept, since the message may have been long on its way.
+func (m *Remnant) Left(from *link.Session, now clock.Time) time.Duration {
+	_, sentAt := from.Bounds(m.At)
+	return max(min(m.For, ResultsTime)-max(now-sentAt, 0), 0)
+}
+
 // Size is about what it takes with its payload.
 func (m *Remnant) Size(payload []byte) int { return len(payload) + int(m.InNotes.Bytes()) }
 
-// Serves reports whether it could spare a step to a stream whose client had some tokens, and which has passed some positions.
-func (m *Remnant) Serves(seen, passed int) bool {
-	spent := m.Replaced && m.Length < m.Prompt+seen
-	return m.Seen.Length <= seen && m.Length > passed && !spent
+// Serves reports whether it could spare a step to a stream that has a history of some length, and has passed some positions.
+func (m *Remnant) Serves(known, passed int) bool {
+	spent := m.Replaced && m.Length < known
+	return m.Length > passed && !spent
 }
-
-// Pack returns what [Coder.Decode] reads, for a message that is to be stored.
-func (c *Coder) Pack(m Message, payload []byte) []byte { return slices.Concat(c.encode(m), payload) }
 
 // Inherited answers a [Remnant].
 type Inherited struct {
 	Ref
+	Tag      Tag
 	Declined bool
 }
 
 func (*Inherited) kind() uint8 { return kindInherited }
 func (m *Inherited) fields(c *codec.Codec) {
 	m.Ref.fields(c)
+	m.Tag.fields(c)
 	c.Bool(&m.Declined)
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/model"
 )
 
 // This file has the messages from a holder to an owner.
@@ -102,6 +101,9 @@ type Costs struct {
 	Transfer time.Duration
 	// Leisure is how long the engine has lately run no step, for each position that it has computed.
 	Leisure time.Duration
+	// Use is the share of the engine that prompts and tokens above batch work take, if calls were full. It is
+	// averaged over [UseMemory], and has the prompts that wait.
+	Use Share
 	// The latest calls had RecentPositions and took RecentTime, on average.
 	RecentTime      time.Duration
 	RecentPositions int
@@ -134,6 +136,7 @@ func (m *Report) fields(c *codec.Codec) {
 	}
 	codec.List(c, &m.Unheard, (*codec.Codec).Uint64)
 	c.Count(&m.Working)
+	m.Use.fields(c)
 	m.CPU.fields(c)
 	batch := m.Batch != BatchLoad{}
 	c.Flags(&m.Draining, &m.Halting, &batch, &m.Lapsing)
@@ -175,11 +178,7 @@ type Reused struct {
 	Found int
 	// Standby has the low bits of the instance that last copied the earlier binding, or 0.
 	Standby uint32
-	// Followed is for an inexact model: the tokens that it has had beyond Bind.Known, and After the checksum of those before.
-	Followed []model.Token
-	After    uint32
-	Makers   Makers // as in [Copy]
-	Stop     Mark   // see [Unbind]
+	Makers  Makers // as in [Copy]
 }
 
 func (*Reused) kind() uint8 { return kindReused }
@@ -191,9 +190,6 @@ func (m *Reused) fields(c *codec.Codec) {
 	c.Flags(&m.Earlier, &m.Stateless, &m.Heir)
 	c.Count(&m.Found)
 	c.Uint32(&m.Standby)
-	codec.List(c, &m.Followed, (*codec.Codec).Uint32)
-	c.Uint32(&m.After)
-	m.Stop.fields(c)
 	m.Makers.fields(c)
 }
 
@@ -218,8 +214,9 @@ type Answer struct {
 	Rank uint64
 	// Superseded means that a stream that seems later has been here.
 	Superseded bool
-	// Pending means that the holder is reading results from its disk, and must be asked again.
-	Pending bool
+	// Transcribed means that the holder has a [Transcript] of the completion.
+	Transcribed bool
+	Stateless   bool // as in [Reused]
 }
 
 func (m *Answer) fields(c *codec.Codec) {
@@ -227,7 +224,7 @@ func (m *Answer) fields(c *codec.Codec) {
 	c.Byte((*uint8)(&m.Role))
 	c.Count(&m.Length)
 	c.Uint64(&m.Rank)
-	c.Flags(&m.Superseded, &m.Pending)
+	c.Flags(&m.Superseded, &m.Transcribed, &m.Stateless)
 }
 
 // Advanced says how far a binding has got in a long prompt or rebuild. It comes every AdvancedEvery, and

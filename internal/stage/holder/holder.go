@@ -122,7 +122,6 @@ type Holder struct {
 	refilling  []*binding // whose readers need forgotten outputs
 	refills    uint64     // how many there have been
 
-	owingNotes []*binding // to their resumes
 	savedNotes savedNotes
 	savedNames savedNames
 
@@ -153,6 +152,7 @@ type Holder struct {
 	cpu       cpuMeter
 	stopwatch stopwatch
 
+	transcripts   transcripts
 	outgoing      outgoing
 	introductions introductions
 
@@ -187,6 +187,7 @@ func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 // Start gives the holder the links of a new instance.
 func (h *Holder) Start(links *link.Table) {
 	h.links = links
+	h.logPool.ForgetLoans() // the last instance's table is gone
 	h.startJudgement(links.Instance())
 	h.cpu.wait = 0 // or the freeze that ended the last instance would count
 }
@@ -212,7 +213,7 @@ func (h *Holder) Stats() Stats {
 	stats := h.stats
 	load := h.scheduler.Report(true, h.tickedAt)
 	stats.Backlog, stats.Lag, stats.Waiting = load.Backlog, load.Lag, len(h.memory.waiting)
-	stats.HeldBytes, stats.DiskBytes, stats.KeptBytes = h.store.Memory(), h.store.OnDisk(), h.store.Kept()
+	stats.HeldBytes, stats.DiskBytes, stats.KeptBytes = h.store.Memory()+h.transcripts.bytes, h.store.OnDisk(), h.store.Kept()
 	stats.UncopiedBytes, stats.SecondUncopiedBytes = h.uncopiedBytes()
 	for _, list := range [][]remnant{h.remnants.cut, h.remnants.finished} {
 		for _, r := range list {
@@ -321,7 +322,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		}
 		return h.takeRemnant(s, m, payload, now)
 	case *wire.Inherited:
-		h.remnants.inherited(m, now)
+		h.takeInherited(m, now)
 	case *wire.Grant:
 		h.takeGrant(s, m.Bytes, now)
 	default:
@@ -354,7 +355,6 @@ func (h *Holder) Tick(now clock.Time) {
 	h.tickedAt = now
 	h.releaseDue(now)
 	h.congested.Retry(h.pump, (*binding).sent)
-	h.returnNotes()
 	h.sendDueReports(now)
 	h.beginDueCheck(now)
 	if now-h.checkedAt >= checkEvery {

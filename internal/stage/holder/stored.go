@@ -36,9 +36,7 @@ func (h *Holder) startFromStore(b *binding, m *wire.Bind, now clock.Time) {
 	}
 	switch {
 	case b.role == wire.Rebuilding:
-		if h.copiesLog { // or else it may be rebuilt for the sake of its log
-			h.choose(b, m.Keys, min(m.Limit, b.reusable), now)
-		}
+		h.choose(b, m.Keys, min(m.Limit, b.reusable), now)
 		h.reportReady(b)
 	case h.copiesLog:
 		h.choose(b, m.Keys, b.reusable, now)
@@ -93,7 +91,8 @@ func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Ti
 		b.doubts = b.doubts.With(base.doubts)
 		b.inSums = base.inSums.prefix(base.prompt)
 	}
-	if h.store.Shunned(now) {
+	// A stage may be rebuilt for the sake of its log. That would cost a refill, which only a shared prefix's memory is worth.
+	if h.store.Shunned(now) || !h.copiesLog && (b.role == wire.Rebuilding || b.activated) {
 		most = b.baseLength()
 	}
 	for _, key := range keys[len(b.stored):min(len(keys), most/h.chunkPositions)] {
@@ -144,8 +143,7 @@ func (h *Holder) noteReuse(b *binding, m *wire.Reused, now clock.Time) {
 	switch {
 	case b.activated && !m.Heir:
 	case b.role == wire.Current:
-		m.After, m.Followed = h.followed(b)
-		m.Stateless, m.Stop = b.stateless, b.stop
+		m.Stateless = b.stateless
 		h.coder.Send(b.owner.link, m)
 	case b.role == wire.Copying: // it matters only once the copy has taken over
 		h.coder.SendLater(b.owner.link, m)
@@ -260,7 +258,6 @@ func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
 	}
 	b.pacedLoad = b.pacedLoad && b.loading()
 	if h.copiesLog {
-		h.blank(b, parts.log, t.start)
 		b.log.Append(parts.log, t.count)
 		h.sumOutputs(b, parts.log)
 	} else {
