@@ -1,6 +1,7 @@
 package resume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -21,9 +22,12 @@ const (
 	knockAfter = tick + tick/5
 	// knocksPerTick go side by side, so that one lost packet proves nothing.
 	knocksPerTick = 2
-	// A knock is missed after a tick, or after knockTrips round trips if that is longer.
-	knockTrips = 3
+	// A knock waits for knockPatience, so that it ends within a tick, or for knockTrips round trips if that is longer.
+	knockPatience, knockTrips = tick * 4 / 5, 3
 )
+
+// errNoAnswer is the only outcome of a knock that counts against a machine. A refusal is an answer, and other failures are our own.
+var errNoAnswer = errors.New("the machine does not answer")
 
 // machine is what dials have shown of the one at a gateway's address, which may be a load balancer's.
 type machine struct {
@@ -32,9 +36,12 @@ type machine struct {
 	roundTrip time.Duration // of the quickest dial
 
 	// The rest is guarded by the watch's lock.
-	quiet     time.Duration // since the last beat, or the last answer to a knock
-	knockedAt time.Duration // the first knock since then, by the watch's clock, or 0
+	quiet  time.Duration // since the last beat, or the last answer to a knock
+	knocks *knocks       // since then, or nil
 }
+
+// knocks counts those that have no outcome yet, and those that had no answer.
+type knocks struct{ open, missed int }
 
 func (m *machine) noteConnection(address string, took time.Duration) {
 	m.mu.Lock()
@@ -50,70 +57,94 @@ func (m *machine) path() (address string, roundTrip time.Duration) {
 	return m.address, m.roundTrip
 }
 
-func (m *machine) noteAnswer() { m.quiet, m.knockedAt = 0, 0 }
+func (m *machine) noteAnswer() { m.quiet, m.knocks = 0, nil }
 
 // answers is [gateway.alive] for the machine.
 func (m *machine) answers() bool { return m.quiet <= 2*tick }
 
-// inDoubt reports whether a knock has gone unanswered for a tick. Machines that are lost together show it one after another, and the
+// inDoubt reports whether knocks have had no answer. Machines that are lost together show it one after another, and the
 // first one's streams must not resume at the next.
-func (m *machine) inDoubt() bool { return m.knockedAt != 0 && m.quiet > 2*tick }
+func (m *machine) inDoubt() bool { return m.knocks != nil && m.knocks.missed >= knocksPerTick }
 
-// knock is called at every tick. Knocks count only while another gateway's machine answers, or we may be the one that is cut off.
-func (w *watch) knock(g *gateway, inTouch bool) {
+// knock is called at every tick, and reports whether a gateway's machine is lost. Knocks count only while another
+// gateway's machine answers, or we may be the one that is cut off.
+func (w *watch) knock(g *gateway, inTouch bool) (lost bool) {
 	m := &g.machine
 	if !inTouch {
-		m.knockedAt = 0
+		m.knocks = nil
 	}
-	address, _ := m.path() // A lone gateway's streams have nowhere to go.
+	address, roundTrip := m.path() // A lone gateway's streams have nowhere to go.
 	if address == "" || len(w.gateways) == 1 || g.state != beating || g.quiet <= tick || g.quiet > w.freeze || time.Since(g.heardAt) < knockAfter {
-		return
+		return false
 	}
-	if inTouch && m.knockedAt == 0 {
-		m.knockedAt = w.clock
+	if m.knocks != nil && m.knocks.open > 0 { // the path is long, or we are short of CPU
+		return false
+	}
+	lost = m.inDoubt() && m.quiet >= w.lossTime()
+	counts := cmp.Or(m.knocks, &knocks{})
+	if inTouch {
+		m.knocks = counts
 	}
 	for range knocksPerTick {
-		go w.knockOnce(m, address)
+		counts.open++
+		go w.knockOnce(m, counts, address, max(knockPatience, knockTrips*roundTrip))
 	}
+	return lost
 }
 
-func (w *watch) knockOnce(m *machine, address string) {
-	ctx, cancel := context.WithTimeout(w.ctx, w.freeze)
-	defer cancel()
+func (w *watch) knockOnce(m *machine, counts *knocks, address string, patience time.Duration) {
 	began := time.Now()
-	switch err := w.config.knock(ctx, address); {
-	case err == nil:
+	err := w.config.knock(w.ctx, address, patience)
+	if err == nil {
 		m.noteConnection(address, time.Since(began))
-	case ctx.Err() != nil || isUnreachable(err):
-		return
-	} // A refusal is an answer too. Any other failure is our own, and must not count against the gateway.
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	m.noteAnswer()
-}
-
-func isUnreachable(err error) bool {
-	failure, ok := errors.AsType[net.Error](err)
-	return ok && failure.Timeout() || errors.Is(err, syscall.EHOSTUNREACH)
-}
-
-func dialAndClose(ctx context.Context, address string) error {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err == nil {
-		_ = conn.Close()
+	if counts.open--; errors.Is(err, errNoAnswer) || errors.Is(err, syscall.EHOSTUNREACH) {
+		counts.missed++
+	} else {
+		m.noteAnswer()
 	}
-	return err
+}
+
+// dialAndClose asks our own kernel how far a dial has come. A timeout would also end one that we had no CPU to make, or to see end.
+func dialAndClose(ctx context.Context, address string, patience time.Duration) error {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		go func() {
+			for ctx.Err() == nil && !isDialling(socket) {
+				sleep(ctx, time.Millisecond, nil)
+			}
+			if sleep(ctx, patience, nil); isDialling(socket) {
+				giveUp(errNoAnswer)
+			}
+		}()
+		return nil
+	}}
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	_ = conn.Close() // nothing has been sent on it
+	return nil
+}
+
+// isDialling reports whether a socket has got its own port, as it does with its first packet, and has no peer yet.
+func isDialling(socket syscall.RawConn) (dialling bool) {
+	_ = socket.Control(func(fd uintptr) { // it fails once the dial has ended
+		port := 0
+		switch own, _ := syscall.Getsockname(int(fd)); own := own.(type) {
+		case *syscall.SockaddrInet4:
+			port = own.Port
+		case *syscall.SockaddrInet6:
+			port = own.Port
+		}
+		_, err := syscall.Getpeername(int(fd))
+		dialling = port != 0 && err != nil
+	})
+	return dialling
 }
 
 // lossTime is the least silence after which a machine counts as lost. In ticks, it is 150 to 200 ms by default.
 func (w *watch) lossTime() time.Duration { return (w.freeze * 4 / 7).Truncate(tick) }
-
-// machineIsLost reports whether a gateway's machine has answered nothing for that long, though it was asked in time.
-func (w *watch) machineIsLost(g *gateway) bool {
-	m := &g.machine
-	if m.knockedAt == 0 || m.quiet < w.lossTime() || g.quiet > w.freeze {
-		return false
-	}
-	_, roundTrip := m.path()
-	return w.clock-m.knockedAt >= max(tick, knockTrips*roundTrip)
-}

@@ -2,6 +2,9 @@ package resume
 
 import (
 	"context"
+	"errors"
+	"net"
+	"runtime"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -12,20 +15,23 @@ import (
 type kernel struct {
 	*fake
 	roundTrip time.Duration
+	unseenFor time.Duration // the watch has no CPU to take the outcome
 	unplugged bool
 	loses     int // so many of the next knocks
 	failure   error
 	knocks    int
 }
 
-func (k *kernel) knock(ctx context.Context) (err error) {
+func (k *kernel) knock(ctx context.Context, patience time.Duration) (err error) {
 	answerAfter := k.roundTrip
 	k.with(func() {
 		k.knocks++
 		if k.loses--; k.unplugged || k.loses >= 0 {
-			answerAfter = time.Hour
+			answerAfter, err = patience, errNoAnswer
+		} else {
+			err = k.failure
 		}
-		err = k.failure
+		answerAfter += k.unseenFor
 	})
 	if sleep(ctx, answerAfter, nil); ctx.Err() != nil {
 		return ctx.Err()
@@ -48,7 +54,9 @@ func onMachines(t *testing.T, roundTrip time.Duration) (a, b *kernel, s *Stream)
 	t.Helper()
 	a, b = &kernel{fake: newFake(), roundTrip: roundTrip}, &kernel{fake: newFake(), roundTrip: roundTrip}
 	kernels := map[string]*kernel{"gateway0": a, "gateway1": b}
-	knock := func(ctx context.Context, address string) error { return kernels[address].knock(ctx) }
+	knock := func(ctx context.Context, address string, patience time.Duration) error {
+		return kernels[address].knock(ctx, patience)
+	}
 	s = openAt(t, newPoolWith(t, direct(a.fake, b.fake), Config{knock: knock}), b.fake)
 	for _, g := range s.watch.gateways {
 		g.machine.noteConnection(g.url.Host, roundTrip)
@@ -75,6 +83,7 @@ func TestAStalledGatewayKeepsItsStreamsWhileItsMachineAnswers(t *testing.T) {
 	for name, trouble := range map[string]func(*kernel){
 		"at once":               func(*kernel) {},
 		"after a lost packet":   func(k *kernel) { k.loses = 1 },
+		"and we have no CPU":    func(k *kernel) { k.unseenFor = 300 * ms },
 		"and we have no socket": func(k *kernel) { k.failure = syscall.EMFILE },
 	} {
 		for _, roundTrip := range []time.Duration{2 * ms, 120 * ms} {
@@ -114,4 +123,37 @@ func TestAGatewayThatBeatsGetsNoKnock(t *testing.T) {
 			t.Errorf("there were %d and %d knocks", a.knocks, b.knocks)
 		}
 	})
+}
+
+func TestAKnockNeedsOnlyTheKernel(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	for range 20 {
+		if err := dialAndClose(t.Context(), listener.Addr().String(), time.Second); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// Linux drops a connection's first packet while the listener's queue is full.
+func TestAKnockThatIsDroppedIsAMiss(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs Linux")
+	}
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	socket, _ := listener.SyscallConn()
+	_ = socket.Control(func(fd uintptr) { err = syscall.Listen(int(fd), 0) })
+	for tries := 0; err == nil && tries < 10; tries++ {
+		err = dialAndClose(t.Context(), listener.Addr().String(), knockPatience)
+	}
+	if !errors.Is(err, errNoAnswer) {
+		t.Errorf("got %v", err)
+	}
 }

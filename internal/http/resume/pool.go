@@ -40,7 +40,7 @@ type Config struct {
 	// LookUp returns a name's addresses. The default asks the system.
 	LookUp func(ctx context.Context, host string) ([]string, error)
 
-	knock func(ctx context.Context, address string) error // tests replace it
+	knock func(ctx context.Context, address string, patience time.Duration) error // tests replace it
 }
 
 // Pool is a set of gateways. It contacts them only while it is in use, and is safe for concurrent use.

@@ -99,8 +99,7 @@ func (w *watch) look() {
 		if w.everHeard && !answering.mayHave(g) {
 			g.othersAnswered = 0
 		}
-		w.knock(g, reached.mayHave(g))
-		machineIsLost := w.machineIsLost(g)
+		machineIsLost := w.knock(g, reached.mayHave(g))
 		for c := range g.connections {
 			c.countSilence()
 			if cause := w.verdict(c, machineIsLost); cause != nil && c.ctx.Err() == nil {
