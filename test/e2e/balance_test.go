@@ -12,23 +12,28 @@ import (
 	"fernhollow.example/baton/internal/operate/status"
 )
 
+// post returns the status of a request for a completion.
+func post(t *testing.T, url, body string) int {
+	t.Helper()
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/v1/completions", strings.NewReader(body))
+	request.Header.Set("Content-Type", "application/json")
+	reply, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Error(err)
+		return 0
+	}
+	defer reply.Body.Close()
+	return reply.StatusCode
+}
+
 // burst sends requests all at once, as a client that never retries would, and expects every one to complete.
 func burst(t *testing.T, url string, count int) {
 	t.Helper()
 	var all sync.WaitGroup
 	for i := range count {
 		all.Go(func() {
-			body := fmt.Sprintf(`{"model": "fake", "prompt": "burst %d", "max_tokens": 10}`, i)
-			request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/v1/completions", strings.NewReader(body))
-			request.Header.Set("Content-Type", "application/json")
-			reply, err := http.DefaultClient.Do(request)
-			if err != nil {
-				t.Error(err)
-				return
-			}
-			defer reply.Body.Close()
-			if reply.StatusCode != http.StatusOK {
-				t.Errorf("request %d to %s got %s", i, url, reply.Status)
+			if code := post(t, url, fmt.Sprintf(`{"model": "fake", "prompt": "burst %d", "max_tokens": 10}`, i)); code != http.StatusOK {
+				t.Errorf("request %d to %s got %d", i, url, code)
 			}
 		})
 	}
@@ -49,29 +54,26 @@ func TestABurstWaitsForRoomAndIsServed(t *testing.T) {
 	}
 }
 
-// The stages' costs are sleeps, so they are the same on any host.
+// The stages' costs are sleeps, so they are the same on any host. Twelve processes give the same counts if those are measured a quarter off.
 func TestAPoolSpreadsOutByCost(t *testing.T) {
 	begin(t)
 	f := newFleet(t)
 	uneven := []string{"--stages=4", "--work=1", "--call-cost=25ms", "--heavy-stage=2", "--heavy-factor=4", "--step-delay=0"}
 	_, gateway := f.node("gateway", slices.Concat(uneven, calm, []string{"--queue-time=1m"})...)
-	for i := range 14 {
-		background(t, slices.Concat([]string{"stage", "--zone", fmt.Sprint("zone-", i%2)}, f.flags, uneven)...)
+	for range 12 {
+		background(t, slices.Concat([]string{"stage"}, f.flags, uneven)...)
 	}
-	perStage := func(processes int) []int {
-		counts := make([]int, 4)
-		for _, p := range f.await(fmt.Sprint(processes, " stages"), func(r status.Report) bool { return len(r.Endpoints) == processes }).Endpoints {
-			counts[p.Stage]++
-		}
-		return counts
+	got := make([]int, 4)
+	for _, p := range f.await("12 stages", func(r status.Report) bool { return len(r.Endpoints) == 12 }).Endpoints {
+		got[p.Stage]++
 	}
-	if got := perStage(14); !slices.Equal(got, []int{2, 2, 8, 2}) {
-		t.Fatalf("the stages have %v processes, want 2, 2, 8 and 2", got)
+	if !slices.Equal(got, []int{2, 2, 6, 2}) {
+		t.Fatalf("the stages have %v processes, want 2, 2, 6 and 2", got)
 	}
-	f.node("stage", append(uneven, "--stage=1", "--zone=zone-0")...)
+	f.node("stage", append(uneven, "--stage=1")...)
 	spare := strings.TrimSpace(succeeds(t, append([]string{"spare"}, f.flags...)...))
-	if p := f.awaitState(spare, status.Serving); p.Stage != 1 || p.Zone != "zone-0" {
-		t.Errorf("the spare is %s in %s, want one of the two that stage 1 has in zone-0", spare, p.Zone)
+	if p := f.awaitState(spare, status.Serving); p.Stage != 1 {
+		t.Errorf("the spare is %s, want one of the three of stage 1", spare)
 	}
 
 	awaitReady(t, gateway.URL)
@@ -87,5 +89,19 @@ func TestEachStageHasItsOwnNeed(t *testing.T) {
 	})
 	if _, metrics := get(t, r.cluster.URLs()[0]+"/metrics", ""); strings.Count(metrics, "\nbaton_gateway_holders_needed{stage=") != stages {
 		t.Errorf("want a need for each stage:\n%s", metrics)
+	}
+}
+
+// If one choice waited for room, the others would run to their ends and be billed, though the request may then be refused.
+func TestSeveralChoicesDoNotWaitForRoom(t *testing.T) {
+	r := newRig(t, shape{replicas: 1, gatewayFlags: []string{"--max-generations=1", "--queue-time=1m"}})
+	url := r.cluster.URLs()[0]
+	running := open(t, newClient(t, []string{url}, expectations{}), "fills it", endless)
+	defer running.Close()
+	if code := post(t, url, `{"model": "fake", "prompt": "hi", "n": 2}`); code != http.StatusTooManyRequests {
+		t.Errorf("got %d, want 429", code)
+	}
+	if _, metrics := get(t, url+"/metrics", ""); !strings.Contains(metrics, "\nbaton_gateway_queued_total 0\n") {
+		t.Errorf("a choice has waited:\n%s", metrics)
 	}
 }

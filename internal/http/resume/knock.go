@@ -74,7 +74,7 @@ func (w *watch) knock(g *gateway, inTouch bool) (lost bool) {
 		m.knocks = nil
 	}
 	address, roundTrip := m.path() // A lone gateway's streams have nowhere to go.
-	if address == "" || len(w.gateways) == 1 || g.state != beating || g.quiet <= tick || g.quiet > w.freeze || time.Since(g.heardAt) < knockAfter {
+	if address == "" || len(w.gateways) == 1 || g.state != beating || m.quiet <= tick || g.quiet > w.calmFreeze() || time.Since(g.heardAt) < knockAfter {
 		return false
 	}
 	if m.knocks != nil && m.knocks.open > 0 { // the path is long, or we are short of CPU
@@ -147,4 +147,5 @@ func isDialling(socket syscall.RawConn) (dialling bool) {
 }
 
 // lossTime is the least silence after which a machine counts as lost. In ticks, it is 150 to 200 ms by default.
-func (w *watch) lossTime() time.Duration { return (w.freeze * 4 / 7).Truncate(tick) }
+// No shortage of CPU keeps a kernel from answering, so it does not grow with strain.
+func (w *watch) lossTime() time.Duration { return (w.calmFreeze() * 4 / 7).Truncate(tick) }

@@ -44,7 +44,8 @@ type watch struct {
 }
 
 func startWatch(config Config, targets []target) *watch {
-	w := &watch{config: config, freeze: max(leastFreeze, config.Silence/7), recovered: make(chan struct{}), retries: maxRetries}
+	w := &watch{config: config, recovered: make(chan struct{}), retries: maxRetries}
+	w.freeze = w.calmFreeze()
 	w.turns = semaphore.NewWeighted(allTurns)
 	w.turnedAway = map[class]*turnedAway{}
 	w.ctx, w.stop = context.WithCancel(context.Background())
@@ -80,6 +81,7 @@ func (w *watch) look() {
 	w.clock += tick
 	w.forgetRefusals()
 	w.noteLags()
+	w.allowForStrain()
 	answering, reached := models{}, models{}
 	for _, g := range w.gateways {
 		g.quiet += tick
