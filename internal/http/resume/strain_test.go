@@ -17,9 +17,10 @@ func TestAGatewayKeepsItsStreamsThroughAPauseSuchAsAllHaveHad(t *testing.T) {
 				k.thaw()
 			}
 			time.Sleep(60 * ms)
-			a.unplug() // as it seems to a process that is too late to see its knocks answered
-			time.Sleep(300 * ms)
-			a.plugIn()
+			a.with(func() { a.unseenFor = 500 * ms }) // we are too late to see our knocks answered
+			a.freeze()
+			time.Sleep(500 * ms)
+			a.thaw()
 		}()
 		wantWhole(t, s, 0)
 	})
