@@ -44,7 +44,8 @@ type watch struct {
 }
 
 func startWatch(config Config, targets []target) *watch {
-	w := &watch{config: config, freeze: max(leastFreeze, config.Silence/7), recovered: make(chan struct{}), retries: maxRetries}
+	w := &watch{config: config, recovered: make(chan struct{}), retries: maxRetries}
+	w.freeze = w.calmFreeze()
 	w.turns = semaphore.NewWeighted(allTurns)
 	w.turnedAway = map[class]*turnedAway{}
 	w.ctx, w.stop = context.WithCancel(context.Background())
@@ -100,8 +101,7 @@ func (w *watch) look() {
 		if w.everHeard && !answering.mayHave(g) {
 			g.othersAnswered = 0
 		}
-		w.knock(g, reached.mayHave(g))
-		machineIsLost := w.machineIsLost(g)
+		machineIsLost := w.knock(g, reached.mayHave(g))
 		for c := range g.connections {
 			c.countSilence()
 			if cause := w.verdict(c, machineIsLost); cause != nil && c.ctx.Err() == nil {
