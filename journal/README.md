@@ -91,6 +91,8 @@ All entries follow, by subject.
 - [Second faults, and what no copy can cover](second-faults.md)
 - [What fresh seeds found](fresh-seeds.md)
 - [Tiers](tiers.md)
+- [Running nearly full](running-nearly-full.md)
+- [Streams share a prefix's memory](shared-prefixes.md)
 - [Keeping batches under churn](batches-under-churn.md)
 - [Copies at the network's rate](copies-at-the-networks-rate.md)
 - [The cost of a byte](cost-of-a-byte.md)
