@@ -121,6 +121,7 @@ All entries follow, by subject.
 - [Batching claims, and seating a jury once](batching-claims.md)
 - [Directory events as differences](directory-events.md)
 - [One deal of cells](one-deal-of-cells.md)
+- [A cold start under load](a-cold-start-under-load.md)
 - [What it would take to keep a guest from delivering its old epoch's results](results-of-an-old-epoch.md)
 
 ## HTTP and resumes

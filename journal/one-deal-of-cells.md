@@ -67,7 +67,7 @@ The runs of 60a2f98e took turns with three of ea9b975e, none of which was ready 
 
 The last row's shares are rough. Only 14 to 21 gateways answered for their counters at the end, and the script takes its rows to be 4 s apart where they were 6. By those that answered, no run made more than a tenth. The gateways' ten cores were full from 13 s on. Stages lost 1, 0 and 3 leases.
 
-So the goal is missed, and the two good runs owed it to their order. **The cause has not been traced.** Streams began while the fleet had two cells, and each later deal has another id. A resume whose last gateway had another deal lists every cell (`widenVisit`), and a gateway whose stages are slow to answer borrows. Either would give these links, which keep gateways late and so bring more resumes. The first things to try are a search of only the cells that overlap the last gateway's, and the wait for the stages of cb4095a2.
+So the goal is missed, and the two good runs owed it to their order. **The cause had not been traced;** [it was later](a-cold-start-under-load.md). Streams began while the fleet had two cells, and each later deal has another id. A resume whose last gateway had another deal lists every cell (`widenVisit`), and a gateway whose stages are slow to answer borrows. Either would give these links, which keep gateways late and so bring more resumes. The first things to try are a search of only the cells that overlap the last gateway's, and the wait for the stages of cb4095a2.
 
 **The order of arrival decides it.** If the stages have their names first, each gateway dials one cell once. If the gateways are first, all of them dial the first 320 stages, and dial again with each deal. On one host that takes the cores from the stages that are still starting. In a profile of that order, stages had 65% of the CPU, gateways 27% and members 7%. Starting the processes was 14%, and the book of answers about 12%.
 

@@ -1,0 +1,73 @@
+# A cold start under load
+
+**Problem.** 1,024 stages and 42 gateways were started on one host, with 3,000 streams waiting at proxies. Three runs gave 7, 0 and 1% of the tokens, and gateways ended with about 1,060 links where 200 do. [The cause had not been traced.](one-deal-of-cells.md#what-a-cold-start-takes-now)
+
+## The trace
+
+A build counted why each stage was listed, and each kind of message. The gateways' ten cores spent 45% of their time on small writes.
+
+1. Streams began while the fleet had one, two or three cells. Each later deal left a stream's holders in up to four cells.
+2. Late gateways lost streams to proxies' resumes, 25 to 100 a second.
+3. A resume listed the whole cell of each holder that its cursor named. About ten resumes gave a gateway the whole fleet.
+4. Every resume then asked every listed stage, and every gateway sent each one the news of the book of answers. That was 50,000 and 35,000 messages a second, beside 18,000 permits. So gateways stayed late.
+
+| Listed for, in two runs | Stages, over all gateways |
+| --- | --- |
+| A cell of a holder that a cursor named | 15,035; 18,657 |
+| A new deal | 5,972; 6,532 |
+| `widenVisit`, the first suspect | 0; 526 |
+| Borrowing, the second | 24; 0 |
+
+With no visits at all, which is unsafe, three runs gave 44, 50 and 21%, with 500 links. So the visits were the collapse, and not all of the cost.
+
+## The rules
+
+- **A stream that a deal has parted from its gateway brings only its named holders.** Its gateway gives their cells no work, so no heir is there.
+- **A question goes only to the holders that its stream may have used.** If the state is not where the cursor says, it goes to the others too.
+- **A gateway remembers the previous deal.** A resume from a gateway of that deal lists its former stages, where it listed every cell.
+- **A gateway lists at most two other cells for resumes that are not its own cell's,** and refuses more. The first gateway to return would otherwise dial the cell of every waiting resume.
+- **A holder gets news of a growing book twice a second in all,** and not from each gateway, nor from other cells. That took those messages from 35,000 a second to 2,000.
+- **While stages pour in, a new gateway lists none, deals nothing and takes no first request.** Stages count as pouring in only while they come fast enough to make the fleet, or two cells, in a minute. So a trickle is used at once, which was the objection to the wait of cb4095a2. It costs a fleet with six gateways or 160 stages up to a second after its last stage.
+- **A proxy waits longer for a silent gateway while most gateways' pulses pause and come back.** See below.
+
+**What the first rule gives up.** A gateway may also have a holder in another cell because it borrows there, and a cursor does not say which. For five minutes after a deal has moved either of the two, the rest of that cell is no longer searched, unless the resuming gateway borrows there too. That matters only if the last gateway alone had lost its own stages, and had moved the stream once more since its last cursor. Its first move to such a cell was never found either. 1,200 seeds with cells show neither. A bit in the cursor would close both.
+
+## What failed on the way
+
+These are single runs, on a host where other work took a fifth of the CPU.
+
+| Version | Tokens | Why |
+| --- | --: | --- |
+| The wait for stages, and home resumes ask no visited cell | 4% | Gateways had listed the first 35 stages before they could tell, and 900 streams began there |
+| And no first request during the wait | 0% | The directory paused for a second. That ended the wait, and streams began under a deal of three cells |
+| And named holders only, and less news of the book | 0% | The wait ended before the deal came, and 1,500 streams began on 50 stages |
+| And no first request until the deal has come | 32%, rising | 206 links at the end |
+
+So a wait alone is not enough: any pause defeats it.
+
+**After a restart of everything,** gateways start from their saved view, in which all stages are dead. They borrowed through the whole fleet, and no stage was new to them, so none waited. A gateway that has heard from no stage now also waits for a crowd of restarts, and forgets what it has borrowed. One run before and one after did not show a gain, since the members lacked CPU in both.
+
+## Proxies that lack CPU
+
+In a rehearsal with 832 stages, 24 gateways and 1,500 streams, the host was 95% busy. Proxies took 10,947 streams from "silent" gateways in the calm, though none was lost, and the fleet made 2,000 steps a second of 30,000. Pulses were late everywhere, each resume made them later, and the proxy was late itself.
+
+A silence now counts as a freeze only at seven times the lateness that most gateways' pulses have had in the last 2 s, and at 2 s at most. Lost gateways send no late beat, so a zone's loss lengthens nothing. Two runs then took 32 and 479 streams, and made 24,000 and 22,000 steps. The cost: a gateway that freezes while all are late keeps its streams for up to 2 s.
+
+## Where it stands
+
+a66b53b0, on a host of its own with 32 cores, which withheld some of its CPU. The runs with 7, 21 and 32% are of a build that counts messages.
+
+| CPU withheld | Of the wanted tokens | Lost leases of gateways | Links of the median gateway |
+| --: | --: | --: | --: |
+| 1% | 80% | 0 | 196 |
+| 4% | 98% | 0 | 192 |
+| 7% | 92% | 0 | 213 |
+| 11% | 78% | 0 | 209 |
+| 21% | 13%, rising | 0 | 378 |
+| 32% | 6%, rising | 1 | 408 |
+
+The script takes its rows to be 4 s apart, where they were 4.3 to 4.6. By the true times, the first four runs all ended at about 85%, with all 3,000 streams running. So the goal of 90% is missed. The stages' 20 cores were full, and in one such run heartbeats and permits were 62,000 messages a second, beside 12,000 tokens. The version before the proxies' rule gave 0 to 46% in six runs, with 9 to 55% of the CPU withheld.
+
+With no load, all gateways were ready after 6.9 and 8.5 s. With a third of the CPU withheld, the members fell behind, and the fleet was not ready after 25 s.
+
+**What is left.** A resume from a gateway that has yet to publish its first cell, and whose state has moved, still lists the whole fleet. At least one gateway did so in two of the four good runs. Only that resume's questions go there.
