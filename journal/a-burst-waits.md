@@ -24,6 +24,19 @@ In a lasting overload a queue serves no more, and adds its whole wait to every r
 
 The default is 2.5 s and not 3, because the manual tells a resuming client to take 2.5 s of silence for a lost gateway.
 
+## With guidellm
+
+guidellm 0.8.1 ran 16 clients for 30 s against two replicas of four stages. Cells are answers / refusals, from single runs on four cores of a host that was heavily overloaded. So only the refusals can be compared.
+
+| Engine | No queue | The default | `--queue-time 30s` |
+| --- | --- | --- | --- |
+| 1 ms of sleep a position, prompts of about 700 | 29 / 1,236 | 32 / 457 | 34 / 0 |
+| The same, through `baton proxy` | 32 / 1,295 | 26 / 206 | 17 / 0; 26 / 0 |
+| SmolLM2-135M, prompts of 256 | 3 / 1,145 | 4 / 52 | 0 / 0 |
+| The same, through the proxy | | 0 / 36, and 14 / 0 at a quieter time | |
+
+**The default does not end guidellm's refusals on so small a fleet.** These clients keep more prompts waiting than it computes in the 2 s that admission allows and the 2.5 s of the queue. That is a lasting overload, so their line closes. Only a longer wait serves them all.
+
 ## What it costs
 
 `overload.json`, cut to 65 s with no fault, ran once each way, side by side on eight cores each. Cells are the slowest 1% of first tokens, and then of extra waits, in ms.
