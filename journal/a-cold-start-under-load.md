@@ -70,4 +70,15 @@ The script takes its rows to be 4 s apart, where they were 4.3 to 4.6. By the tr
 
 With no load, all gateways were ready after 6.9 and 8.5 s. With a third of the CPU withheld, the members fell behind, and the fleet was not ready after 25 s.
 
-**What is left.** A resume from a gateway that has yet to publish its first cell, and whose state has moved, still lists the whole fleet. At least one gateway did so in two of the four good runs. Only that resume's questions go there.
+## A restart of everything, at full size
+
+a66b53b0 still failed here: 2,000 stages, 84 gateways and the members were killed under 100,000 streams, and 92,319 of those failed. One run, read from its logs, three gateways' metrics and four profiles.
+
+1. Every holder's jury had died with it, so all 2,084 names were reserved, 6.5 s after the restart. Each process then needed a guest's name, and went on asking for its own.
+2. A waiting process wrote to the directory as often as every 400 ms, to time the holder's silence. Those writes are not batched, and pass the members' gate four at a time. By arithmetic that is up to 5,000 a second. Nodes complained of the directory for 70 s, stages had guests' names after 14 to 28 s, and gateways' places in line ran out before their claims got through.
+3. Gateways served as guests after 3 s, from their saved views. All stages in those were dead, so each borrowed one more cell a second. They had over 2,000 links within 13 s.
+4. They refused 2,000 to 4,000 resumes a second each, after parsing and hashing them. Their pulses fell silent, and proxies cut and resent 3.7 million times.
+
+Two causes are removed. A process that waits for a reserved name only reads. A gateway borrows no further while more than 320 of its holders have never answered: in a test it listed all 2,000, and now under 600. **Neither has been tried at full size.** The fourth is untouched. A proxy should hold its resumes while no gateway serves, and a gateway that cannot serve should refuse them unread.
+
+**What else is left.** A resume from a gateway that has yet to publish its first cell, as a guest cannot, and whose state has moved, still lists the whole fleet. At least one gateway did so in two of the four good runs. Only that resume's questions go there.

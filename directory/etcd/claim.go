@@ -33,6 +33,7 @@ type sighting struct {
 
 // Claim implements [directory.Directory]. The first claim in a new directory takes one lease.
 // Claims that keep finding the same silent holder remove it after its lease, so they need no reaper.
+// They only read while a name is reserved, which its jurors or a reaper end.
 func (d *Directory) Claim(ctx context.Context, record directory.Record) (directory.Lease, error) {
 	if err := tenure.Check(record); err != nil {
 		return nil, fmt.Errorf("claim: %w", err)
@@ -202,6 +203,9 @@ func (d *Directory) outwait(ctx context.Context, era *era, beat *mvccpb.KeyValue
 	now := clock.Now()
 	left := lease - seen.stood.tick(asked, now)
 	seen.nextTick = now + min(left, pulseInterval)
+	if strings.HasSuffix(key, markedSuffix) { // after a restart of everything, a whole fleet waits for such names
+		seen.nextTick = now + left
+	}
 	d.mu.Unlock()
 
 	if left > 0 {

@@ -15,6 +15,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/directory/internal/conformance"
 )
 
@@ -67,6 +68,37 @@ func TestWaitingForANameSeldomWrites(t *testing.T) {
 	b.must(held.Release(t.Context()))
 	if _, err := waiter.Claim(t.Context(), held.Record()); err != nil {
 		t.Errorf("the first try after the release: %v", err)
+	}
+}
+
+// After a restart of everything, every process of the fleet waits for such a name.
+func TestWaitingForAReservedNameOnlyReads(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	held, err := b.open(etcd.Config{}).Claim(t.Context(), directory.Record{Name: "a", Extensible: true, Nominate: func() []uint64 { return []uint64{7} }})
+	b.must(err)
+	held.Abandon()
+	waiter := b.open(etcd.Config{})
+	isReserved := func() bool {
+		_, err := waiter.Claim(t.Context(), directory.Record{Name: "a"})
+		_, reserved := errors.AsType[*directory.ReservedError](err)
+		return reserved
+	}
+	conformance.Eventually(t, "the name is reserved", isReserved)
+	store := b.store(b.members[0].ClientAddress)
+	probes := func() int64 {
+		reply, err := store.Txn(t.Context(), txn.If().Then(txn.Get(etcd.DefaultPrefix+"probe")))
+		b.must(err)
+		return txn.One(reply, 0).GetVersion()
+	}
+	before := probes()
+	for range 3 {
+		if time.Sleep(lease / 4); !isReserved() {
+			t.Fatal("the name is no longer reserved")
+		}
+	}
+	if after := probes(); before == 0 || after != before {
+		t.Errorf("the waiter had written %d times, and then %d", before, after)
 	}
 }
 

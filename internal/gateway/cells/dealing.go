@@ -21,8 +21,12 @@ import (
 // SettleTime is how long the directory must be still before a changed fleet is evened out. That waits for at most maxUnsettled.
 const SettleTime, maxUnsettled = 5 * time.Second, time.Minute
 
-// growthPause with no new stage ends any burst of them.
-const growthPause = time.Second
+const (
+	// growthPause with no new stage ends any burst of them.
+	growthPause = time.Second
+	// A small fleet that is whole within atOnce of a gateway's first view is no burst.
+	atOnce = 50 * time.Millisecond
+)
 
 type dealing struct {
 	fleet uint64 // the sum of the members' digests
@@ -50,7 +54,7 @@ func (l *Layout) count(m *member, sign int, now clock.Time) {
 // noteStage counts a stage's new process as part of a burst for so long that a burst lasts only while stages come fast
 // enough to make the whole fleet, or two cells, within maxUnsettled. So those that trickle in are used at once.
 func (l *Layout) noteStage(hasNewName bool, now clock.Time) {
-	if now <= l.viewedAt {
+	if now <= l.viewedAt || now <= l.viewedAt+atOnce && len(l.members) < l.size.Stages {
 		return
 	}
 	extend := func(until clock.Time) clock.Time {

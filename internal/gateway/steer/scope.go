@@ -23,6 +23,9 @@ const (
 	leastHealthy = 2
 	// foreignTime is how long a foreign holder stays listed after its last use. No generation waits longer for a route.
 	foreignTime = 30 * time.Second
+	// A gateway borrows from no further cell while more than maxUnheard of its holders have never answered. Its view is
+	// then one of a fleet that has ended, as after a restart of everything, and the other cells are no better.
+	maxUnheard = 320
 )
 
 type scope struct {
@@ -143,7 +146,11 @@ func (s *Gateway) lenders(now clock.Time) []int {
 	distances := make([][]int, len(c.borrowed)) // of the healthy holders
 	late := s.isLate(now)
 	s.findNarrow(late, now)
+	unheard := 0
 	for _, l := range s.view.listed {
+		if l.HeardAt == 0 {
+			unheard++
+		}
 		if !l.seemsHealthy(late, now) {
 			continue
 		}
@@ -157,6 +164,8 @@ func (s *Gateway) lenders(now clock.Time) []int {
 	for stage, healthy := range distances {
 		if slices.Sort(healthy); len(healthy) >= leastHealthy {
 			lenders[stage] = healthy[leastHealthy-1]
+		} else if unheard > maxUnheard {
+			lenders[stage] = c.borrowed[stage]
 		} else {
 			lenders[stage] = c.nextLender(stage)
 		}

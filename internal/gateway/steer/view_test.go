@@ -2,6 +2,7 @@ package steer
 
 import (
 	"testing"
+	"time"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
@@ -38,5 +39,18 @@ func TestAHolderGoesByANameThatItStillHas(t *testing.T) {
 		if name, dialed := f.Holders()[0].Name, f.Peers()[0].Address; name != want.Name || dialed != want {
 			t.Errorf("with %q less %q, it is shown as %q and dialed as %v, not %v", test.claimed, test.gone, name, dialed, want)
 		}
+	}
+}
+
+// So it is after a restart of everything, when a gateway starts from its saved view.
+func TestAGatewayWhoseViewHasOnlyDeadStagesDoesNotBorrowTheWholeFleet(t *testing.T) {
+	f := newHealthyFleet(2000, cells.DefaultSize)
+	f.Start(f.links) // it has heard from nobody
+	for range 300 {
+		f.now += 100 * time.Millisecond
+		f.Tick(f.now)
+	}
+	if listed := f.Listed(); listed > 3*200 {
+		t.Errorf("it lists %d stages", listed)
 	}
 }
