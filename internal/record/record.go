@@ -61,7 +61,7 @@ const (
 	// Emitted: the token Value took place From in the history and went to the client.
 	Emitted
 	// Ended: the generation is over. Value is an [Ending]. Count is 1 if holders were told to keep its results for a resume.
-	// From is 1 if it had come to rest, so that those are only a transcript.
+	// From is 1 if it had come to rest, so that those are only a transcript. Stage is then the history's length, if that has any token.
 	Ended
 	// Told: the owner heard that Binding, of Stage, has Count positions of a long prompt or rebuild. Older records lack it.
 	Told

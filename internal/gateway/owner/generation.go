@@ -411,7 +411,9 @@ func (o *Owner) unroute(g *Generation, ending record.Ending, leaves wire.Unbind,
 		ended.Count = 1
 	}
 	if leaves.AtRest {
-		ended.From = 1
+		if ended.From = 1; g.HasTokens() {
+			ended.Stage = g.Length()
+		}
 	}
 	o.record(ended, g, now)
 	g.earlier = g.whereabouts()

@@ -35,6 +35,8 @@ type generation struct {
 	tokens  []entry
 	// followed is the longest history that its owner learned from a transcript, or 0.
 	followed int32
+	atRest   bool  // see [record.Ended]
+	restedAt int32 // likewise
 }
 
 // binding is one binding as its owner and its holder saw it. A time is never if it did not come.
@@ -95,6 +97,7 @@ func (g *generation) add(p *Process, e *record.Event) {
 	case record.Followed:
 		g.followed = max(g.followed, int32(e.Count))
 	case record.Ended:
+		g.atRest, g.restedAt = e.From == 1, int32(e.Stage)
 		g.endings++
 		g.ended, g.ending, g.leftResults = min(g.ended, e.At), record.Ending(e.Value), e.Count == 1
 	case record.Placed:

@@ -243,6 +243,20 @@ func TestATranscriptExcusesOnlyThePositionsBeforeATokenThatWasMade(t *testing.T)
 	}
 }
 
+func TestAStreamIsAtRestOnlyIfNoOutputIsBetweenStages(t *testing.T) {
+	for _, inStep := range []bool{false, true} {
+		s := newScene(Options{})
+		s.token(1, 0)
+		if inStep {
+			s.step(record.Stepped, 0, 1, 0, 1)
+		}
+		s.do(0, record.Event{Kind: record.Ended, Value: uint64(record.Cancelled), Count: 1, From: 1, Stage: 2})
+		if r := s.Finish(s.now); r.OK() == inStep {
+			t.Errorf("in a step: %v; got\n%v", inStep, r)
+		}
+	}
+}
+
 // The record was written before losses had causes. It has one failover, which redoes a step.
 func TestARecordWithoutCausesStillOpens(t *testing.T) {
 	r, err := Check([]string{"testdata/no-causes"}, Options{})

@@ -273,6 +273,23 @@ func (t *trial) freedEarly(r *remains, old *relic, b *binding) bool {
 	return inTime && old.freed.precedes(b.wasBound) && !t.mayPassOver(old, old.freed.at, searched)
 }
 
+// checkRest: a stream that is cut or preempted leaves only a transcript if every step that it began has passed all stages.
+// Otherwise a result is thrown away, whether or not a resume comes for it.
+func (t *trial) checkRest() {
+	if !t.atRest || t.ending != record.Cancelled {
+		return
+	}
+	passed := max(t.binding(t.stages, 0).reach(record.Accepted, never), t.restedAt-1)
+	if t.earlier != 0 {
+		passed = max(passed, t.madeBefore())
+	}
+	for _, b := range t.reigns {
+		if stepped := b.reach(record.Stepped, never) - b.fruitless; b.reignsLast() && b.lost == never && stepped > passed {
+			t.fail(StepOnce, "%v had stepped up to position %d when its results were dropped, and only %d had passed every stage", b, stepped, passed)
+		}
+	}
+}
+
 // checkResume: a generation that follows another, with a cursor or without, repeats no step of its completion that its client has
 // had no token of, if the result was still there to take over, or if the owner itself had dropped it.
 func (t *trial) checkResume() {

@@ -38,6 +38,7 @@ func (t *trial) run() {
 		t.checkRedone(b)
 	}
 	t.checkResume()
+	t.checkRest()
 	t.checkGuests()
 	t.checkHistory()
 	t.checkEnding()

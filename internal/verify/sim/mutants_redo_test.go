@@ -23,9 +23,6 @@ var redoMutants = []policyMutant{
 	{"tokens from a stream that never came to rest", "TestMissedTokensComeTogether", []patch{
 		{"stage/holder/reuse.go", "h.sendTokens(o, m.Generation, b, m.Known)", ""},
 	}},
-	{"rest before a transcript", "TestAHaltWithNoPeerLosesNoLargeResults", []patch{
-		{"gateway/owner/rest.go", "max(g.begun(), first.pause.at, first.pause.length) <= passed", "true"},
-	}},
 	{"a cut stream comes to rest", "TestAFloodOfHangUpsGetsNoRequestRefused", []patch{
 		{"gateway/owner/verbs.go", "case hungUp && g.mayRest():", "case false:"},
 	}},

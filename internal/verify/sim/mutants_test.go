@@ -137,6 +137,9 @@ var mutants = []struct {
 	{"transcripts for a resume", audit.StepOnce, []patch{
 		{"stage/holder/cache.go", "h.leaveTranscript(b, m.Transcript, now)", ""},
 	}},
+	{"rest before a transcript", audit.StepOnce, []patch{
+		{"gateway/owner/rest.go", "max(g.begun(), first.pause.at, first.pause.length) <= passed", "true"},
+	}},
 	{"seal number", audit.StepOnce, []patch{
 		{"gateway/owner/repair.go", " && m.Number == b.seal.Number", ""},
 	}},
