@@ -104,8 +104,8 @@ type Stage struct {
 // RunStage is the main function of a process that is one stage. The end of ctx drains the stage,
 // and RunStage returns when it has stopped.
 //
-// It sets the whole process to one thread, frequent garbage collection and a soft memory limit that
-// follows StageConfig.Memory. GOMAXPROCS, GOGC and GOMEMLIMIT in the environment take precedence.
+// It sets the whole process to one thread, or two for a [model.Overlapping] engine, frequent garbage collection and
+// a soft memory limit that follows StageConfig.Memory. GOMAXPROCS, GOGC and GOMEMLIMIT in the environment take precedence.
 // An engine that computes on several goroutines wants StartStage instead.
 func RunStage(ctx context.Context, config StageConfig) error {
 	tuning.Stage.Apply()
@@ -157,6 +157,9 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	settings.Memory = min(settings.Memory, s.mostMemory)
 	if overlapping, ok := prepared.Engine.(model.Overlapping); ok {
 		settings.Overlaps = overlapping.Overlaps()
+	}
+	if settings.Overlaps {
+		tuning.OverlappingStage.Widen()
 	}
 	if err := s.openStore(config.Store); err != nil {
 		p.Finish()

@@ -264,6 +264,8 @@ func (s *scheduler) addImport(job *job, b *holder.Binding, putOff bool) {
 func (s *scheduler) transferLimit(cost *costModel, paced, beside bool) int {
 	betweenCalls := 0
 	switch {
+	case beside && cost == &s.load: // each job waits three times for the lock, behind the copies that keep arriving
+		betweenCalls = int(s.holder.ExportRoom())
 	case beside && paced:
 	case beside:
 		betweenCalls = holder.MaxTransferBytes

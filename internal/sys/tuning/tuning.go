@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,15 +30,22 @@ type Settings struct {
 // collection also scans every link's stack, which a newcomer would do for every few prompts.
 var Stage = Settings{Threads: 1, GCPercent: 10, MinGarbage: 6 << 20}
 
+// OverlappingStage is for a stage whose engine moves state beside its calls. With one thread, those
+// moves and the links' work would take turns with the calls' own.
+var OverlappingStage = Settings{Threads: 2}
+
 // Member is for a member of the directory. etcd passes each message through several goroutines, and
 // Go wakes a spare thread at each pass. It applies writes on one, so more would not carry more holders.
 // The slack is a tenth of Raft's tick, which is its shortest timer.
 var Member = Settings{Threads: 2, TimerSlack: 5 * time.Millisecond}
 
+var threadsAreSet atomic.Bool
+
 // Apply leaves alone what the environment sets.
 func (s Settings) Apply() {
 	if s.Threads > 0 && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(s.Threads)
+		threadsAreSet.Store(true)
 	}
 	if s.TimerSlack > 0 {
 		_ = setTimerSlack(s.TimerSlack) // without it, the process only wakes more often
@@ -45,6 +53,13 @@ func (s Settings) Apply() {
 	if s.GCPercent > 0 && os.Getenv("GOGC") == "" {
 		s.applyGCPercent()
 		afterEachCollection(s.applyGCPercent)
+	}
+}
+
+// Widen raises the threads of a process whose number Apply has set, and leaves any other process alone.
+func (s Settings) Widen() {
+	if threadsAreSet.Load() {
+		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), min(s.Threads, runtime.NumCPU())))
 	}
 }
 
