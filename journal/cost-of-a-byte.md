@@ -38,11 +38,41 @@ That run also had pieces of 2 ms of the rate. They were put back to 1 ms, since 
 
 A link's window for activations now grows [as that of copies does](copies-at-the-networks-rate.md). It was 1 MiB for each round trip, which is 400 MB/s at 2.6 ms.
 
+## Lent buffers and shared memory
+
+Large frames no longer cross loopback, so bytes are now what stages count as moved. The CPU is read over 5 s with no profiler running, and the model's share comes from the 4 s after that. Four builds ran side by side on five quiet cores each, on two seeds.
+
+| | GB/s a core outside the model | Its own gain | p99 extra wait, ms |
+| --- | --- | --: | --- |
+| 63a2a25f | 0.48; 0.47 | | 27; 27 |
+| With both switched off, and counters built in | 0.44; 0.46 | | 28; 28 |
+| Lent buffers | 0.53; 0.57 | 22% | 22; 27 |
+| And shared memory | 0.66; 0.67 | 22% | 21; 19 |
+
+Bare TCP gave 1.1 to 1.8 right after those runs, and 1.4 at the median. So stages went from 0.34 of it to 0.48, and **miss the aim of 0.6.** Between machines, where only lending helps, it is 0.39.
+
+**Lent buffers.** A frame can end in a slice that the link only borrows until it is acknowledged: a block of a log, or an export's buffer. The pool holds a block back that its log frees meanwhile. The profile had promised 6%. The rest of the gain was not traced. The link's own chunks were cold memory, which each byte no longer passes through.
+
+**Shared memory.** A connection that carries many large frames within a machine gets a ring of 4 MiB, and its socket carries each frame's place.
+
+| Choice | Why |
+| --- | --- |
+| In the TCP transport, and not only the Unix one | The default gains, and a cut, a delay or a reset of the socket still acts on every frame |
+| The reader opens the ring through `/proc` | TCP cannot pass a descriptor. If that fails, the writer never sees the ring opened, and goes on as before |
+| One ring for each direction of a connection | A pool for the process would stay warmer. But a frozen reader may still read a place after its connection has closed, so places could never be taken back |
+| At most eight for a process, each freed after 2 quiet seconds | 160 stages with 40 links each would otherwise keep gigabytes |
+| A mark in the handshake's nonce | Programs that use only `endpoint` still speak with the last release, which would take a place for a frame that is too large |
+
 ## What stands in the way
 
-Neither of these was built. The gains are worked out from the profile.
+| Share of the stages' CPU outside the model, now | % |
+| --- | --: |
+| The protocol, the clock and the checks of the engine | 31 |
+| Wake-ups, and sending the frames' places | 28 |
+| Into the ring, and out of it into inputs and the store | 17 |
+| Exports and imports, with one copy before each import | 11 |
+| Checksums | 6 |
 
-- **Lent buffers** would save the copies into the link and out of the store, which are 6% of the CPU. A frame would have to be a list of pieces, each of which pins a block of a log until it is acknowledged.
-- **Shared memory between stages of one machine** would replace the kernel's 24% with one copy of about 4%. The simplest form is a ring for large frames, whose file goes over the Unix socket in the handshake. Each frame's place in it would go in the socket's own stream, so the order holds, and a full ring falls back to the socket. It needs a bound on the pages that idle rings keep.
+Most of what is left is paid for each event, and not for each byte: a stage has one for every 50 KB. This model's calls have no fixed cost, so a prompt gets 15 positions at a time, and each such call costs a frame, two turns and a look at the network. Longer calls would hold tokens up. Importing and saving in place would save about 3%.
 
-With both, stages would reach about 0.57 of bare TCP on one machine. Copies go to another machine by design, so in a real fleet the ring helps only activations.
+**Faster new pages were tried again.** A GiB cost 0.85 s by touching it, and 0.55 to 0.7 s with `MADV_POPULATE_WRITE`, which however cost 0.25 s on pages that were already there. Huge pages cost 0.08 s where the host had just backed them, and 3.3 s where it had not. Neither was kept.

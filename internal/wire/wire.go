@@ -17,8 +17,6 @@
 package wire
 
 import (
-	"encoding/binary"
-
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/codec"
 )
@@ -156,12 +154,7 @@ func SendData(s *link.Session, m *Data, payload []byte) {
 
 // SendDataWithSums queues a [Data] of a log for which [SumsTokens] holds.
 func SendDataWithSums(s *link.Session, m *Data, sums []uint32, outputs []byte) {
-	head := make([]byte, dataBytes, dataBytes+len(sums)*SumBytes)
-	m.put((*[dataBytes]byte)(head))
-	for _, sum := range sums {
-		head = binary.LittleEndian.AppendUint32(head, sum)
-	}
-	s.Send(head, outputs)
+	s.Send(m.headWith(sums), outputs)
 }
 
 // SendCopy queues a [Copy] with its payload.

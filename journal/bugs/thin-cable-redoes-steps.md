@@ -37,3 +37,17 @@ Flights with no warning left no failover in the simulator, and eight evictions i
 | 20 | 0 | 1 | 0 |
 
 But on a fast network, standbys then held repairs up: `TestNewStandbysDoNotHoldUpRepairs` failed, with 21,500 positions copied during the rebuilds where 20,000 are allowed. Charging the pacer only for the bytes that left made that 42,000, and waits of 2.6 s. The stricter proof alone changed nothing for activations at 1 to 3 Mbit/s.
+
+**Copies now go in flights,** since shorter verdicts had made them worse. The pacer's least rate, window and piece (2 MiB/s, 256 KiB and 64 KiB) were each more than such a cable takes. These are false verdicts in 24 simulated minutes.
+
+| Mbit/s | 2 | 4 | 7 | 10 |
+| --- | --: | --: | --: | --: |
+| Before | 342 | 79 | Not run | 12 |
+| Flights on every link | 21 | 5 | 0 | 0 |
+| That, and a long wait in the kernel ends a link's proof of speed | | 6 | | 0 |
+| Flights only once the process has seen a packet wait 15 ms | | 11 | 5 | 0 |
+| **That, and the proof must then come within 0.4 s** | 33 | 3 | 1 | 1 |
+
+The earlier try charged the pacer differently. Now an export's first piece is charged as before, and goes as soon as its link has room.
+
+Flights on every link were no worse on a fast network on average: the loss of two machines cost 1,373 ms against 1,427, on 18 seeds. But each new link then takes 32 round trips for its first megabyte, just when a failover opens many. They also changed the order of events in three scripts, which then waited over 5 s. In the one that was traced, a stream went back to a holder that was still in a slow export, and left it again for a rebuild. That can happen without flights too, and is not mended. None of this was run behind `tc`.

@@ -3,6 +3,10 @@
 // Send puts frames on the wire from the caller's goroutine with one system call, and Receive
 // returns them in place. An idle connection holds no buffer and no goroutine.
 //
+// On Linux, a connection that carries many large frames within one machine passes them through shared
+// memory, if both processes are of one user and one container. That takes 4 MiB for each, and at most
+// 32 MiB for all that a transport sends. A frozen or killed peer can neither block nor spoil them.
+//
 // AwaitExit keeps a silent side connection, which the kernel closes when the listener's process ends.
 // It works through routers, NAT and firewalls. It notices a proxy that ends TCP connections itself,
 // and then does not vouch for exits.

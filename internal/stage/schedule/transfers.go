@@ -30,22 +30,13 @@ const (
 
 // Exports wait in queues by rank, and the highest goes first. An export's mark is its rank. A copy ranks
 // by how far it is behind, since that is how long its stream would wait if this holder died now.
-// Beside an engine's calls, prompts can fill the link, so the copies of streams go first.
 const (
 	notQueued uint8 = iota
 	saveRank
-	copyRank                                   // plus the bits of the number of positions
-	streamRank   = copyRank + behindBits + 1   // likewise
-	handoverRank = streamRank + behindBits + 1 // the last piece before a handover
-	awaitedRank  = handoverRank + 1            // a stream waits for it, so it is not paced
+	copyRank                        // plus the bits of the number of positions
+	handoverRank = copyRank + 32    // the last piece before a handover
+	awaitedRank  = handoverRank + 1 // a stream waits for it, so it is not paced
 )
-
-// behindBits is the most that the positions add to a rank.
-const behindBits = 24
-
-func rankOfCopy(base uint8, behind int) uint8 {
-	return base + uint8(min(bits.Len(uint(behind)), behindBits))
-}
 
 // grant is a link whose window has waited to be opened since some time.
 type grant struct {
@@ -145,13 +136,10 @@ func (s *scheduler) QueueExport(e holder.Export) {
 	case v.CatchUp && v.Behind <= piece:
 		s.queueExport(e, handoverRank)
 	default:
-		rank := rankOfCopy(copyRank, v.Behind)
-		if s.overlaps && v.PromptLeft <= 0 {
-			rank = rankOfCopy(streamRank, v.Behind)
-		}
+		rank := copyRank + uint8(bits.Len32(uint32(v.Behind)))
 		if v.Second && s.backlog.positions > 0 && s.backlog.exposed > pace.MuchExposed {
 			// A loss would not cost what a second copy lacks, and a prompt whose copy waits for it would run on.
-			rank = min(rank, rankOfCopy(copyRank, int(wire.SecuredEvery/max(s.sizes.bulk, 1))))
+			rank = min(rank, copyRank+uint8(bits.Len32(uint32(wire.SecuredEvery/max(s.sizes.bulk, 1)))))
 		}
 		// A frame costs far more than the few positions of one copy, so all that share a link go
 		// together, and then come due together.

@@ -64,7 +64,7 @@ var copiesMutants = []policyMutant{
 		{"gateway/steer/copies.go", "|| !movable(p.g, p.holder)", "|| true"},
 	}},
 	{"order of copies", "TestLongestRebuildIsCopiedFirst", []patch{
-		{"stage/schedule/transfers.go", "min(bits.Len(uint(behind)), behindBits)", "0*bits.Len(0)"},
+		{"stage/schedule/transfers.go", "uint8(bits.Len32(uint32(v.Behind)))", "0"},
 	}},
 	{"homecoming", "TestBentRoutesComeHomeOnABusyFleet", []patch{
 		{"gateway/steer/moves.go", "!s.shouldGoHome(p, home)", "true"},
