@@ -91,6 +91,8 @@ All entries follow, by subject.
 - [Second faults, and what no copy can cover](second-faults.md)
 - [What fresh seeds found](fresh-seeds.md)
 - [Tiers](tiers.md)
+- [Running nearly full](running-nearly-full.md)
+- [Streams share a prefix's memory](shared-prefixes.md)
 - [Keeping batches under churn](batches-under-churn.md)
 - [Copies at the network's rate](copies-at-the-networks-rate.md)
 - [The cost of a byte](cost-of-a-byte.md)
@@ -119,6 +121,7 @@ All entries follow, by subject.
 - [Batching claims, and seating a jury once](batching-claims.md)
 - [Directory events as differences](directory-events.md)
 - [One deal of cells](one-deal-of-cells.md)
+- [A cold start under load](a-cold-start-under-load.md)
 - [What it would take to keep a guest from delivering its old epoch's results](results-of-an-old-epoch.md)
 
 ## HTTP and resumes
