@@ -69,9 +69,10 @@ func TestBusyMachineDrainsUnnoticed(t *testing.T) {
 }
 
 // One run's worst wait depends more on the seed than on the mechanism, so means are judged, and so is what it holds back.
+// Runs differ by about 300 ms, so a mean of six crossed the limit by chance.
 func TestNewStandbysDoNotHoldUpRepairs(t *testing.T) {
 	t.Parallel()
-	const runs, maxWait, maxCopied = 6, 1500 * time.Millisecond, 20_000
+	const runs, maxWait, maxCopied = 18, 1500 * time.Millisecond, 20_000
 	const maxOneWait = 2 * maxWait // so that the mean hides no outlier
 	var waits, copies atomic.Int64
 	var group sync.WaitGroup
