@@ -35,7 +35,7 @@ tokens() { curl -su "$operator" "http://127.0.0.1:[$port-$((port + 1))]/metrics"
 ticks() { pgrep -P "$(pgrep -d, -P $referee)" -f ' stage ' | sed 's|.*|/proc/&/stat|' | xargs cat | awk '{ sum += $14 + $15 } END { print sum }'; }
 stages() { grep -ho 'url=http://[0-9.:]*' "$work"/referee-*/cluster/logs/fake-*.log | cut -d/ -f3; }
 bytes() {
-	stages | xargs -I @ curl -su "$operator" http://@/metrics | awk -v state=$state -v activation=$activation '
+	stages | xargs -I @ curl -su "$operator" http://@/metrics | awk -v state="$state" -v activation="$activation" '
 		/^baton_stage_positions_total.*"copied"/ { sum += $NF * state }
 		/^baton_stage_positions_total.*"step"/ && !/stage="3"/ { sum += $NF * activation }
 		END { printf "%.0f", sum }'

@@ -16,6 +16,9 @@ var sizesMutants = []policyMutant{
 	{"transfers beside calls", "TestACopyIsRemadeBesideTheCallsAtTheNetworksRate", []patch{
 		{"stage/schedule/schedule.go", "overlaps: c.Overlaps,", ""},
 	}},
+	{"level standbys", "TestTheHeirsOfADeviceComputeNothingAgain", []patch{
+		{"stage/schedule/transfers.go", "min(v.Lag, s.leastLag())", "min(v.Lag, piece)"},
+	}},
 	{"a failure waits for the other job", "TestAnExportThatFailsBesideACallRedoesNoStep", []patch{
 		{"stage/holder/side.go", "if job.failed() && h.otherThan", "if false && h.otherThan"},
 	}},

@@ -89,3 +89,19 @@ func TestAStageWhoseExportHangsBesideItsCallsStops(t *testing.T) {
 	stuck := s.processes[slices.IndexFunc(s.processes, (*process).hung)]
 	s.expect(s.runUntil(3*time.Second, func() bool { return stuck.dead }), "the stage still runs")
 }
+
+// Behind a large log, the first stage's standby follows the second's.
+func TestTheHeirsOfADeviceComputeNothingAgain(t *testing.T) {
+	t.Parallel()
+	for stage := range 2 {
+		s := newScript(t, replicas(3), farDevice, overlapping, standbys, func(s *setup) { s.stages = 2 })
+		c := s.request(1000, 40)
+		s.awaitTokens(c, 10)
+		s.runFor(50 * time.Millisecond)
+		s.kill(s.at(c, stage))
+		s.awaitTokens(c, 2)
+		rebuilt := s.at(c, stage).holder.Stats().Rebuilt
+		s.expect(rebuilt == 0, "the heir of stage %d computed %d positions again", stage, rebuilt)
+		s.finish()
+	}
+}
