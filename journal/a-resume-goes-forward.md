@@ -35,11 +35,21 @@ Ending the fallback would take each position's token on every hop and in every c
 
 ## Bringing a prompt to rest
 
-The first stage can be far ahead in a prompt, and finishing that is work for a client that has gone. The first form gave up after 2 s. With a second stage that needed 6 s, a flood of hang-ups then got four requests of five refused, which the shelf had prevented. So the limit now holds only for outputs of up to 64 KiB. What a cut prompt computes after the cut is not cached, since it is not billed.
+The first stage can be far ahead in a prompt, and finishing that is work for a client that has gone. The first form gave up after 2 s. With a second stage that needed 6 s, a flood of hang-ups then got four requests of five refused, which the shelf had prevented. So the limit now holds only for outputs of up to 64 KiB. The lead itself has no new bound. It is at most 256 MiB of large outputs, so a much slower stage can work for seconds after a hang-up. What a cut prompt computes after the cut is not cached, since it is not billed.
 
 ## What it gains
 
-In 20,000 seeds of the simulator, with 88,703 generations, two seeds took the fallback, for seven tokens in all.
+In 20,000 seeds of the simulator, with 88,703 generations, two seeds took the fallback, for seven tokens in all. In 3,000 seeds of each of the modes `resumes` and `forks`, none did. A script's 200 missed tokens come within 30 ms, or 46 ms with large logs, where they took a pass each.
+
+A dead gateway's clients have missed about one token, so a zone's loss gains nothing. These are the worst extra waits of the simulator's `zone-with-proxies` at `-scale 0.25`, as means in ms:
+
+| Seeds | Before (785d2277) | After (094c83ec) | Before, with 8 more bytes in a `Bind` |
+| --- | --: | --: | --: |
+| 1 to 6, 58 and 60 | 587 | 700 | 705 |
+| 9 to 14 | 607 | 635 | |
+| All 17 that were run | 605 | 687 | |
+
+The first eleven seeds were all worse, which looked like a regression. But the change that does nothing was as bad, and taking the transcripts out of the search changed nothing. Single runs range from 440 to 1,060 ms, so a cost of some tens of ms cannot be ruled out. In four of five traced runs, one gateway's searches ended 110 ms late. In the one that was followed further, it waited for a verdict on three holders of the lost zone.
 
 `retry-behind-moved-resume-redoes-steps`, `lost-heir-hides-drained-results`, `hang-ups-fill-diskless-stage`, `late-results-stay-longer` and `resume-misses-result-in-lasting-fault` are gone. The tests of `halt-loses-large-results` and `halt-and-hung-call-stall` pass too, but each issue has a narrower form that rests on custody: a prompt whose gateway has died or drained, and a halt of the first and last stages together.
 
@@ -49,7 +59,7 @@ The shelf, the blanks in the last stage's log, the stop marks, the runners-up of
 
 - Outputs that a dead gateway leaves between stages stay in memory for 37 s, and count against new work. They used to go to the disk after 5 s. Running work can still push those of up to 2 MiB to the gateways.
 - Each stage gets each resumable answer once more, at 4 bytes a token.
-- A late resume's rebuild is recorded as steps, as a preempted stream's is. The audit excuses a position only if an earlier gateway had accepted its result, whatever the resume says that it knows.
+- A late resume's rebuild is recorded as steps, as a preempted stream's is. The audit excuses a position only if an earlier gateway had accepted its result, whatever the resume says that it knows. It also checks every claim to be at rest, since random seeds seldom resumed a stream whose claim was false.
 
 ## Wrong guesses
 
