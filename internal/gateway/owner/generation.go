@@ -369,8 +369,10 @@ func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
 	if errors.Is(err, ErrCutOff) { // its client goes on elsewhere, as after a hand-off
 		counter = &o.counts.Cancelled
 	}
-	if g.rest == nil { // or it has been counted
+	if g.rest == nil {
 		*counter++
+	} else { // it was counted when its client left
+		o.resting--
 	}
 	if atRest {
 		leaves.AtRest, leaves.Transcript = true, g.transcribe(why)

@@ -92,6 +92,7 @@ type Owner struct {
 	revoked []*Peer // whose permits are running out
 
 	generations []*Generation
+	resting     int           // how many of those are
 	relaunching []*Generation // of the last instance; see dropRelaunched
 	byID        ids.Map[Generation]
 	bindings    map[uint64]*Binding
@@ -140,6 +141,9 @@ func (o *Owner) Counts() Counts { return o.counts }
 
 // Live is the number of generations.
 func (o *Owner) Live() int { return len(o.generations) }
+
+// Serving is the number of those that still have a client. The others count as cancelled.
+func (o *Owner) Serving() int { return len(o.generations) - o.resting }
 
 // Generation returns one of the live generations, whose order changes when one ends.
 func (o *Owner) Generation(index int) *Generation { return o.generations[index] }

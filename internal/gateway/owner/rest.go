@@ -44,6 +44,7 @@ func (g *Generation) mayRest() bool {
 func (o *Owner) beginRest(g *Generation, now clock.Time) {
 	g.rest = &rest{until: now + restLimit, passed: g.in.Cursor, inPrompt: !g.HasTokens()}
 	o.counts.Cancelled++
+	o.resting++
 	sink := g.sink
 	g.sink = nobody{}
 	sink.End(ErrCancelled, false)

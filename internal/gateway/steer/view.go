@@ -345,7 +345,7 @@ func (l *listing) noteCall(running time.Duration, now clock.Time) {
 
 // Stats are a gateway's gauges and counters.
 type Stats struct {
-	// Live counts generations. Exposed ones should have a standby for some stage and lack it.
+	// Live counts the generations that have a client. Exposed ones should have a standby for some stage and lack it.
 	Live, Exposed                          int
 	Accepted, Completed, Cancelled, Failed uint64
 	RefusedNoStage, RefusedOverloaded      uint64
@@ -368,7 +368,7 @@ func (s *Gateway) Stats() Stats {
 	overflowed := min(relayed.Overflowed, a.refusedOverloaded)
 	return Stats{
 		Relayed: s.Relay.Live(), RelayedToState: relayed.ToState, RelayedToRoom: relayed.ToRoom, Cell: s.Cell(), Cells: s.scope.Count(),
-		Live: s.Live(), Exposed: min(s.exposed, s.Live()), Accepted: a.accepted, Completed: c.Completed, Cancelled: c.Cancelled, Failed: c.Failed,
+		Live: s.Serving(), Exposed: min(s.exposed, s.Serving()), Accepted: a.accepted, Completed: c.Completed, Cancelled: c.Cancelled, Failed: c.Failed,
 		RefusedNoStage: a.refusedNoStage, RefusedOverloaded: a.refusedOverloaded - overflowed, Tokens: c.Tokens, Fenced: c.Fenced,
 		Failovers: c.Failovers, Handovers: c.Handovers, Evictions: c.Evictions,
 		Suspicions: s.health.Suspicions, Complaints: s.health.DeadLinks, ReplicasNeeded: s.replicasNeeded(),
