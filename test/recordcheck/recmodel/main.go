@@ -117,6 +117,18 @@ func (e *engine) NewState(s model.Sampling) model.State {
 	return &state{e.Engine.NewState(s), s, e.troubles}
 }
 
+func (e *engine) ForkBlock() int { return e.Engine.(model.Forking).ForkBlock() }
+
+func (e *engine) Fork(source model.State, count int, s model.Sampling) (model.State, error) {
+	fork, err := e.Engine.(model.Forking).Fork(source.(*state).State, count, s)
+	if err != nil {
+		return nil, err
+	}
+	return &state{fork, s, e.troubles}, nil
+}
+
+func (e *engine) Overlaps() bool { return e.Engine.(model.Overlapping).Overlaps() }
+
 // An activation is 32 bytes, repeated. mark adds the time of its call to the second copy, with four more
 // bytes that leave its CRC as it was. So baton sees no difference, and the next stage sees whose result it got.
 func mark(activation []byte, at uint64) {
