@@ -358,7 +358,7 @@ func (v *verdict) ending(q *Request) {
 		case strings.Contains(q.Error, "is starting") && slices.ContainsFunc(r.Faults, func(f Fault) bool { return on(t.Target)(f) && f.From < t.Sent && t.Sent < f.Back }):
 		case t.Status == 503 && r.during(t.Sent-3000*ms, t.Ended, excuse) == nil:
 			v.breach("B17 503 though every stage has a well holder: "+code, "%s", detail)
-		case t.Status == 429 && t.Ended-t.Sent <= 3000*ms: // it may have waited for room
+		case t.Status == 429 && t.Ended-t.Sent <= 3000*ms && q.Tier > 0: // all but batch work may wait for room
 		case t.Ended-t.Sent > 1500*ms && q.Stream && (q.Via != "proxy" || t.Ended-t.Sent > 3000*ms) && r.during(t.Sent-3000*ms, t.Ended, func(f Fault) bool { return excuse(f) || atGateway(f) }) == nil:
 			v.breach("G3 a slow refusal", "%s", detail)
 		}

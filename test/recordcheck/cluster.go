@@ -131,6 +131,9 @@ func (c *cluster) args(n *node, replace bool) []string {
 		for _, d := range c.dirs {
 			peers = append(peers, d.name+"="+d.ip+":2380")
 		}
+		if n.proc == nil && !*guests { // only at its first start, as the manual says
+			common = append(common, "--new-cluster")
+		}
 		return append([]string{"directory", "--name", n.name, "--data-dir", file("data-" + n.short()), "--listen", n.ip + ":2379", "--peer-listen", n.ip + ":2380", "--peers", strings.Join(peers, ",")}, common...)
 	case "gateway":
 		return append(append([]string{"gateway", "--name", n.name, "--usage", file("usage/" + n.short()), "--http", n.ip + ":8080", "--api-keys", file("api-keys"), "--history", file("history-" + n.short())}, member...), strings.Fields(*gatewayFlags)...)

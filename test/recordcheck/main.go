@@ -48,6 +48,7 @@ var (
 	longest         = flag.Duration("longest", 5*time.Second, "the longest pause or cut")
 	fixedHold       = flag.Duration("hold", 0, "the length of every pause or cut, if set")
 	fixedPorts      = flag.Bool("fixed-ports", false, "a node that restarts listens where it did")
+	guests          = flag.Bool("guests", false, "never confirm the first start, so that every node is a guest")
 	padding         = flag.Int("padding", 0, "bytes of description in the schema of the kind \"schema\"")
 	onlyStage       = flag.Int("only-stage", -1, "aim stage faults at this stage")
 	zones           = flag.Int("zones", 0, "deal machines, gateways and members to this many zones")
