@@ -28,6 +28,8 @@ func (w *watch) notePause(g *gateway) {
 	}
 }
 
+func (w *watch) calmFreeze() time.Duration { return max(leastFreeze, w.config.Silence/freezeBeats) }
+
 // allowForStrain is called at every tick. It goes by a lateness that most gateways have had, so a few slow ones gain nothing.
 func (w *watch) allowForStrain() {
 	var lates []time.Duration
@@ -36,7 +38,7 @@ func (w *watch) allowForStrain() {
 			lates = append(lates, g.pause.late)
 		}
 	}
-	w.freeze = max(leastFreeze, w.config.Silence/7)
+	w.freeze = w.calmFreeze()
 	if slices.Sort(lates); len(lates) > 1 {
 		w.freeze = max(w.freeze, min(freezeBeats*lates[(len(lates)-1)/2], w.config.Silence, pulseTimeout))
 	}
