@@ -32,7 +32,39 @@ func (s *script) expectRight(c *client) {
 	s.expect(c.err == nil && slices.Equal(c.request.Seen, c.want), "sound stages gave a wrong answer, or %v", c.err)
 }
 
-// The simulator's state hides a wrong start, so these tests look at what was computed or copied again.
+// The only later stage has cached a long prompt. A faulty first stage sends it the first half again, and is found.
+func TestAConvictedMachineLeavesNoWrongHalfOfAPrefix(t *testing.T) {
+	s := newChecked(t, 1, func(s *setup) { s.keepTurns, s.disks = time.Hour, true })
+	long := s.request(1600, 5)
+	ask := func(shared int) *client {
+		c := s.askAbout(long, shared, 5)
+		s.awaitClients()
+		s.runFor(2 * time.Second)
+		return c
+	}
+	replaceFirstStage := func(old *process, replica int) *process {
+		heir := s.joinChecked(replica, false)
+		s.kill(s.processes[len(s.processes)-1])
+		s.kill(old)
+		s.runFor(time.Second)
+		return heir
+	}
+	first := s.at(long, 0)
+	ask(1600)
+	s.expect(ask(1600).reused > 0, "the prompt is not cached")
+
+	bad := replaceFirstStage(first, 1)
+	s.flaws = append(s.flaws, flaw{replica: 1, share: 1, spares: func(seed uint32) bool { return seed != long.seed() }})
+	half := ask(800)
+	s.expect(half.err == nil && !slices.Equal(half.request.Seen, half.want), "the faulty stage gave no wrong answer: %v", half.err)
+	s.flaws[0].spares = nil
+	s.awaitConviction(bad)
+
+	replaceFirstStage(bad, 2)
+	s.expectRight(ask(1600))
+}
+
+// With no checks, the simulator's state hides a wrong start, so these tests look at what was computed or copied again.
 
 func TestAWrongStartIsNotJoinedToARightEnd(t *testing.T) {
 	s := newScript(t, storing, replicas(1), func(s *setup) { s.stages = 2 })

@@ -111,7 +111,7 @@ func (s *setup) computeInexactly(last, input, seed uint32, stage int) (word, out
 	return word, (mix(firm, seed)<<looseTokenBits | mix(word, 1)%(1<<looseTokenBits)) % vocabulary
 }
 
-// succession is the firm bits of two words, of which an inexact model has computed the second from the first.
+// succession is the firm bits of two words, of which an inexact or checked model has computed the second from the first.
 // A real state depends on all its positions, but this one only on its last word, so an import would hide what came before.
 type succession [2]uint32
 
@@ -330,7 +330,7 @@ func (e *engine) step(step *model.Step) *poison {
 		if bad := e.poisonAt(computing, step.Position+i, word, s.seed); bad != nil {
 			return bad
 		}
-		if w.inexact {
+		if w.inexact || w.checked {
 			w.successions[successionOf(s.last, word)] = true
 		}
 		s.last, s.words = word, append(s.words, word)
@@ -380,7 +380,7 @@ func (s *state) Import(src []byte, count int) error {
 	w := s.engine.process.world
 	for i := range count {
 		word := binary.LittleEndian.Uint32(src[i*size:])
-		s.joined = s.joined || w.inexact && !w.successions[successionOf(s.last, word)]
+		s.joined = s.joined || (w.inexact || w.checked) && !w.successions[successionOf(s.last, word)]
 		s.last, s.words = word, append(s.words, word)
 	}
 	s.engine.job.copied += count
