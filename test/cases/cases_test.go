@@ -104,3 +104,11 @@ func TestALastStageCutFromItsGatewayRedoesNoStep(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestKnownAQueuedRequestFailsWithItsGateway(t *testing.T) {
+	known.Fails(t, "queued-request-fails-with-its-gateway", play(t, "queued-request-fails-with-its-gateway"))
+}
+
+func TestKnownRefusedChoicesAreBilled(t *testing.T) {
+	known.Fails(t, "refused-choices-are-billed", play(t, "refused-choices-are-billed"))
+}
