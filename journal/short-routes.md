@@ -12,7 +12,10 @@ In the simulator, with one replica in each zone and the gateway in the first:
 
 | Streams | Before | Now |
 | --: | --- | --- |
-| 12 | 5, 3, 4 | 12, 0, 0 |
-| 200 | 72, 64, 64 | 102, 49, 49 |
+| 12 | 5, 4, 3 | 12, 0, 0 |
+| 200 | 72, 64, 64 | 196, 0, 4 |
+| 300 | 108, 96, 96 | 249, 25, 26 |
+
+So if all gateways are in one zone, its loss hits most streams. The test first ran with replicas made by name, which mixed the zones in each, as no real gateway does. It gave 102, 49 and 49 of 200, and later put one of the twelve far away.
 
 **Not done.** Round trips between stages are not measured. A replica is already kept within a zone, so they matter only for a borrowed stage, or where far machines name no zones.
