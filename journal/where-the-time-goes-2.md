@@ -60,15 +60,15 @@ Proxies now also move streams off gateways that lag, all the time, so the two ro
 
 ## What the machines did
 
-Percent of their cores, in the first 2 s. The rest was withheld by hosts. After the zone's loss, the means include its machines, which were idle.
+Percent of their cores, in the first 2 s. The rest was withheld by hosts.
 
 | Event | Machines | baton | Other work and the network | Waiting for a disk | Idle | Segments a second |
 | --- | --- | --: | --: | --: | --: | --: |
 | None | Stages | 31 | 14 | 0 | 51 | 60,000 |
 | | Gateways | 19 | 28 | 0 | 48 | 46,000 |
 | | Proxies, with their load | 14 | 39 | 0 | 39 | 107,000 |
-| A zone's loss | Stages | 25 | 17 | 2 | 54 | 68,000 |
-| | Gateways | 22 | 21 | 0 | 54 | 37,000 |
+| A zone's loss | Surviving stages | 39 | 17 | 0 | 42 | 99,000 |
+| | Surviving gateways | 33 | 28 | 0 | 35 | 53,000 |
 | | Proxies | 15 | 30 | 0 | 52 | 73,000 |
 | Everything has just started again | Stages | 7 | 3 | 0 | 89 | 2,000 |
 | | Gateways | 16 | 32 | 0 | 49 | 39,000 |

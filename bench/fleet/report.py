@@ -124,7 +124,8 @@ def usage(events: list[Event], roles: Roles) -> None:
     )
     for event in events:
         for role, group in roles.items():
-            seen = [m.meter[second] for m in group for second in (event.at, event.at + 1) if second in m.meter]
+            alive = [m for m in group if not m.was_hit(event)] or group  # a lost machine would pass for idle
+            seen = [m.meter[second] for m in alive for second in (event.at, event.at + 1) if second in m.meter]
             mean = {name: statistics.mean(second[name] for second in seen) for name in seen[0]}
             busy = mean["user%"] + mean["kernel%"]
             own = mean["own_user%"], mean["own_kernel%"]

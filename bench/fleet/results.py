@@ -68,6 +68,10 @@ class Machine:
         self.role, _, _, _, start, self.name = (folder / "machine.txt").read_text().split()
         self.start = int(start)
 
+    def was_hit(self, event: Event) -> bool:
+        path = self.folder / "hit.tsv"
+        return path.exists() and any(line.split()[0] == str(event.at) for line in path.read_text().splitlines())
+
     def rows(self, name: str) -> list[list[str]]:
         path = self.folder / name
         text = gzip.decompress(path.read_bytes()).decode() if path.exists() else ""
