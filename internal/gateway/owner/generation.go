@@ -369,8 +369,10 @@ func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
 	if errors.Is(err, ErrCutOff) { // its client goes on elsewhere, as after a hand-off
 		counter = &o.counts.Cancelled
 	}
-	if g.rest == nil { // or it has been counted
+	if g.rest == nil {
 		*counter++
+	} else { // it was counted when its client left
+		o.resting--
 	}
 	if atRest {
 		leaves.AtRest, leaves.Transcript = true, g.transcribe(why)
@@ -411,7 +413,9 @@ func (o *Owner) unroute(g *Generation, ending record.Ending, leaves wire.Unbind,
 		ended.Count = 1
 	}
 	if leaves.AtRest {
-		ended.From = 1
+		if ended.From = 1; g.HasTokens() {
+			ended.Stage = g.Length()
+		}
 	}
 	o.record(ended, g, now)
 	g.earlier = g.whereabouts()
