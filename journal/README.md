@@ -25,7 +25,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 | How rare interleavings are tested | [The simulator](simulator.md) |
 | How a step that ran twice would be noticed | [The record and its checker](checker.md) |
 | What a step costs, and why | [The cost of a step](cost-of-a-step.md) |
-| What limits 2,000 stages and 100,000 streams | [Where the time goes at full size](where-the-time-goes-ea9b975e.md) |
+| What limits 2,000 stages and 100,000 streams | [Where the time goes at full size](where-the-time-goes-2.md) |
 
 All entries follow, by subject.
 

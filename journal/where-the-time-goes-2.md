@@ -76,3 +76,23 @@ Percent of their cores, in the first 2 s. The rest was withheld by hosts.
 | | Members | 35 | 22 | 0 | 35 | 31,000 |
 
 ## Why the last were last
+
+[M] is measured in this run, and [I] inferred.
+
+**A zone.** Proxies left the 28 lost gateways after 110 to 270 ms [M]. The last were last because a gateway accepts only about 1,000 resumes a second, at 55% of its four cores [M]. Most survivors got about 500, and had accepted the last within 0.5 to 0.9 s. Fourteen got 860 to 1,791, and one of those, which took 1.8 s, had 534 of the worst 1,000 waits [M]. Resumes stay in their cell. A cell loses two or three of its seven gateways, and proxies passed over survivors whose hosts withheld 39 to 63% of their CPU (three got 9, 141 and 193) [M], so two or three gateways took a whole cell's crowd [I]. That gateway's worst streams then waited 3.9 s more for stages on a machine that it called slow, and left only 4.6 s after the loss [M]. The resumes that arrived at 3.2 s are no part of the first crowd: proxies then emptied one more gateway for its lag [M]. Verdicts came later than in a single machine's loss: the first move after a median 0.4 s against 0.23, and up to 3.0 s [M]. The crowd arrives before them, and a busy gateway counts only part of a silence, and hears its witnesses late [I].
+
+**A slow stage machine (worse than the release).** A gateway's lag included the wait on its links, and its work is on few machines. So a slow stage machine made its gateways look slow [I], and proxies took 15,720 streams from nine of them [M]. Those resumed onto the same slow stages, and waited up to 3.4 s there before they moved: 690 of the worst 1,000 [M]. Since this run, a gateway's lag counts its links only as far as its own wait for the CPU explains them. That has not run at full size.
+
+**The calm.** Proxies took 7,481 streams from seven gateways for lag, and 437 for silence [M]. The lag was 25 to 29 ms at the median cut, just over the limit [M]. One of the seven, which lost streams throughout the run, was on a host that withheld half of its CPU. Others lost 1,100 to 1,700 streams within seconds, and did not lag again [M]. At this size, 32 moves at a time for each of 40 proxies is a gateway's whole load at once. Resumed streams were 412 of the worst 1,000, with a median wait of 0.4 to 0.9 s, which is far more than the lag that they left [M]. No stage was given up for silence in the calm, beside a slow machine or at a return, until everything was killed [M].
+
+**A slow gateway.** It lost its streams from 0.5 s on, for lag and for silence. Two other gateways began to lose theirs 0.6 s later [M], most likely for the lag that its crowd had brought them [I].
+
+**The zone's return.** 658 of the worst 1,000 were on stages that were slow, and took up to 2.7 s to leave them; the worst began 20 s after the return. Proxies took 33,562 streams for lag from 20 gateways [M]. Why those stages were slow was not traced.
+
+**A gateway's power (490 ms)** is 200 ms to notice, up to 100 to be accepted and up to 250 for the first token. **A stage machine's (408)** waited 190 to 316 ms for its verdicts, the longest for the end of a pause [M].
+
+**What stands in the way of the zone's goal:** the 1 ms that a resume holds its gateway; loading a standby only after the search; a limit for lag that is far below what a move costs; and the time that streams take to leave a slow stage.
+
+**Everything killed, and started again.** They waited for others, and nothing was short of model CPU. All juries died with their holders, so all 2,084 names were reserved, 6.5 s after the restart (logs). Each waiting process then wrote to the directory as often as every 400 ms, unbatched, through a gate of four places: up to 5,000 writes a second by arithmetic, not counted. Nodes complained of the directory for 70 s, while two members used about a third of their cores for baton. Stages got guests' names after 14 to 28 s. Gateways' places in line ran out again and again, and most had names only after 70 s. Meanwhile they served as guests from saved views in which every stage was dead, and borrowed one more cell a second: three that were sampled had over 2,000 links within 13 s (one jumped from 690 to 2,067 in a second, probably a resume from a guest, which cannot publish its cell). Each refused 2,000 to 4,000 resumes a second, but only after parsing and hashing them: accepting requests was 47 to 61% of four gateways' profiles, with hashing for cursors 14 to 18% and requests polling the lock up to 22%. Pulses fell silent, and proxies cut and resent 3.7 million times, until streams' 30 s of patience ended.
+
+Since that run, a process that waits for a reserved name only reads, and a gateway borrows no further while over 320 of its holders have never answered. Neither has been tried at full size. What still stands in the way: proxies resend resumes to gateways that cannot serve, and those refuse them late.
