@@ -195,6 +195,7 @@ All entries follow, by subject.
 - [The eighth check of the promises](promise-check-8.md)
 - [The ninth check of the promises](promise-check-9.md)
 - [An outside check of the first redesigns after ea9b975e](promise-check-10.md)
+- [An outside check of the book, shared prefixes, the queue and transcripts](promise-check-11.md)
 - [The policy's mutants leave CI](policy-mutants-leave-ci.md)
 - [The last checks](last-checks.md), and [those of the fixes since 95bd87c2](checks-after-95bd87c2.md)
 
@@ -220,6 +221,7 @@ All entries follow, by subject.
 - [What became of the bugs of 95bd87c2](bugs-of-95bd87c2.md)
 - [The tests that their fixes changed](checking-changed-tests-2.md)
 - [Checking the tests that were changed, a third time](checking-changed-tests-3.md)
+- [Checking the tests that were changed, a fourth time](checking-changed-tests-4.md)
 
 ## The code and the manual
 
