@@ -25,7 +25,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 | How rare interleavings are tested | [The simulator](simulator.md) |
 | How a step that ran twice would be noticed | [The record and its checker](checker.md) |
 | What a step costs, and why | [The cost of a step](cost-of-a-step.md) |
-| What limits 2,000 stages and 100,000 streams | [Where the time goes at full size](where-the-time-goes-ea9b975e.md) |
+| What limits 2,000 stages and 100,000 streams | [Where the time goes at full size](where-the-time-goes-2.md) |
 
 All entries follow, by subject.
 
@@ -195,6 +195,7 @@ All entries follow, by subject.
 - [The eighth check of the promises](promise-check-8.md)
 - [The ninth check of the promises](promise-check-9.md)
 - [An outside check of the first redesigns after ea9b975e](promise-check-10.md)
+- [An outside check of the book, shared prefixes, the queue and transcripts](promise-check-11.md)
 - [The policy's mutants leave CI](policy-mutants-leave-ci.md)
 - [The last checks](last-checks.md), and [those of the fixes since 95bd87c2](checks-after-95bd87c2.md)
 
@@ -220,6 +221,7 @@ All entries follow, by subject.
 - [What became of the bugs of 95bd87c2](bugs-of-95bd87c2.md)
 - [The tests that their fixes changed](checking-changed-tests-2.md)
 - [Checking the tests that were changed, a third time](checking-changed-tests-3.md)
+- [Checking the tests that were changed, a fourth time](checking-changed-tests-4.md)
 
 ## The code and the manual
 
