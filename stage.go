@@ -104,8 +104,9 @@ type Stage struct {
 // RunStage is the main function of a process that is one stage. The end of ctx drains the stage,
 // and RunStage returns when it has stopped.
 //
-// It sets the whole process to one thread, or two for a [model.Overlapping] engine, frequent garbage collection and
-// a soft memory limit that follows StageConfig.Memory. GOMAXPROCS, GOGC and GOMEMLIMIT in the environment take precedence.
+// It sets the whole process to one thread, or two for a [model.Overlapping] engine with cores to spare,
+// frequent garbage collection and a soft memory limit that follows StageConfig.Memory.
+// GOMAXPROCS, GOGC and GOMEMLIMIT in the environment take precedence.
 // An engine that computes on several goroutines wants StartStage instead.
 func RunStage(ctx context.Context, config StageConfig) error {
 	tuning.Stage.Apply()
@@ -158,7 +159,7 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	if overlapping, ok := prepared.Engine.(model.Overlapping); ok {
 		settings.Overlaps = overlapping.Overlaps()
 	}
-	if settings.Overlaps {
+	if settings.Overlaps && runtime.NumCPU() >= 2*spec.Stages { // a machine is taken to run one replica
 		tuning.OverlappingStage.Widen()
 	}
 	if err := s.openStore(config.Store); err != nil {

@@ -51,6 +51,8 @@ Large frames no longer cross loopback, so bytes are now what stages count as mov
 
 Bare TCP gave 1.1 to 1.8 right after those runs, and 1.4 at the median. So stages went from 0.34 of it to 0.48, and **miss the aim of 0.6.** Between machines, where only lending helps, it is 0.39.
 
+With two builds on eight cores each, and the host otherwise idle, 63a2a25f gave 0.68 and 0.71, and 10bb6c4f 0.90 and 0.95. Bare TCP gave 1.69 after both runs of the latter, which makes 0.53 and 0.56. It gave 1.6 and 2.4 after the others, so the ratio is far less certain than the gain.
+
 **Lent buffers.** A frame can end in a slice that the link only borrows until it is acknowledged: a block of a log, or an export's buffer. The pool holds a block back that its log frees meanwhile. The profile had promised 6%. The rest of the gain was not traced. The link's own chunks were cold memory, which each byte no longer passes through.
 
 **Shared memory.** A connection that carries many large frames within a machine gets a ring of 4 MiB, and its socket carries each frame's place.

@@ -59,7 +59,7 @@ func (s Settings) Apply() {
 // Widen raises the threads of a process whose number Apply has set, and leaves any other process alone.
 func (s Settings) Widen() {
 	if threadsAreSet.Load() {
-		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), min(s.Threads, runtime.NumCPU())))
+		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), s.Threads))
 	}
 }
 
