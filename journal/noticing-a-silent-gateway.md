@@ -6,23 +6,24 @@ A proxy left a gateway once its pulse had been silent for 350 to 400 ms. That wa
 
 ## Options
 
-| Option | Why it lost |
+| Option | Result |
 | --- | --- |
-| A shorter limit for the pulse | One connection can stall for TCP's 200 ms after two lost packets in a row. At 0.5% loss and 20 beats a second, that is about every ten minutes for each pair of a proxy and a gateway (arithmetic) |
-| A faster pulse | It helps TCP only while its window is open, and an idle connection's shrinks with each loss. Each proxy would also read twice as many lines from 84 gateways |
-| Ask the kernel whether a probe was acknowledged | It tells a dead machine from a frozen process, but streams should leave both |
-| **The pulse and the streams stop together** | Chosen |
+| A shorter limit for the pulse | Argued only. One connection can stall for TCP's 200 ms after two lost packets in a row. At 0.5% loss and 20 beats a second, that is about every ten minutes for each pair of a proxy and a gateway |
+| A faster pulse | Argued only. It helps TCP only while its window is open, and each proxy would read twice as many lines from 84 gateways |
+| The pulse and steady streams stop together, for 150 ms | Built first: commit 63a2a25f has it. See below |
+| **Dial the gateway, and see whether its kernel answers** | Chosen. It had been passed over because a frozen process then keeps the 350 ms, as it did in ea9b975e |
 
-The others were argued, and not built.
+## Why the first rule lost
 
-Streams have other connections than the pulse. If they have had no gap of 150 ms for a second, and then all stop for that long while the pulse does too, two connections would have had to stall in the same moment. A gateway with few, slow streams keeps the 350 ms, and has little to lose by it.
+A long turn of the lock, a crowd of resumes and a shortage of CPU all stop the pulse and the streams together. Each needed its own patch: spaces in the pulse while the lock was held, and a second's grace for a gateway that had been sent a resume. One run had cut 1,117 streams that had just resumed, and waited 4.8 s. A starved host still cut a calm test's streams.
 
-The first version asked for a token in every tick of 50 ms. But a gateway's streams share few replicas, and so arrive in batches: one of two proxies missed the rule, and waited 400 ms. With that version a gateway machine's loss in `zone-with-proxies` cost 621 ms, against a goal of 400. False cuts at 0.1 to 0.5% loss have not been counted on real processes.
+A kernel accepts connections through all of those, so the patches are gone. The rule also works for a gateway with few streams. A gateway whose knocks go unanswered is sent no resumes, since a zone's machines show their loss a tick or two apart.
 
-## The risk
+## Two wrong versions of the knock
 
-A gateway's lock stops its tokens and its pulse alike, and a large failover can hold it for over 150 ms. Cutting its streams then would send a crowd to peers that are in the same state. So a pulse sends a space at each of the first three beats that its reading waits. A proxy takes that as a sign of the process, and not as a line: a stuck gateway is still left after 350 ms. Older proxies read the spaces as the start of the next line.
+- **A knock counted as missed after a tick.** A proxy that lacked CPU had not run it by then. In a rehearsal on a host that was 95% busy, that began 10,947 false cuts in 12 s. A knock now reads its own socket, and is missed only if that has sent its first packet and still has no peer 40 ms later. In one run on six starved cores, only the two gateways that had lost power were then left within 200 ms. Others were still left for pauses of over 350 ms, which [strain](a-cold-start-under-load.md) now lengthens.
+- **The limit was 204 ms and not 200,** so it took five ticks.
 
-Repeating the last line was tried first. It would have hidden a stuck gateway for 150 ms longer.
+## Figures
 
-A crowd of resumes can stall the whole process, spaces included. On a busy host, one run cut 1,117 streams that had just resumed, and waited 4.8 s. So a gateway that has been sent a resume keeps the 350 ms for the next second, and resumes now [take turns](a-slow-gateway.md).
+A lost machine's streams were taken after 120 to 240 ms. In nine of ten runs of `zone-with-proxies`, with 0.1% of packets lost, no sound gateway was left for silence. It happened once in the tenth, whose host withheld much of the CPU. Nine of those runs had the first version of the knock. [The rest of the wait](streams-before-copies.md) is the gateways' CPU. A host that stops a whole machine for over 150 ms still looks like a loss of power.

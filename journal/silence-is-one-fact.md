@@ -76,7 +76,14 @@ So the time is still one permit, and starts sooner:
 
 A frozen worker in `make bench-serving` cost 0.29, 0.29 and 0.29 s before, and 0.23, 0.21 and 0.23 after, on four cores of a busy host. The least that keeps the promise is 0.20 s: up to 40 ms since the last token, the permit, and 40 ms to make the token again. To go lower, shorten `--permit`.
 
-The price is that pauses of 130 to 190 ms, which used to be forgiven by luck of timing, now cost a machine its work unless it has a record of pauses.
+The price was that pauses of 130 to 190 ms, which used to be forgiven by luck of timing, cost a machine its work. But a host's pause stops a whole machine, and only that one. So a machine that is silent by itself now gets half a permit more, counted from when any of its stages was last heard. A process whose neighbours are heard, and a silent zone, do not. That costs a lone machine's loss about 30 ms.
+
+| False verdicts, with one stage a machine and with eight | ea9b975e | Quick for all | Now |
+| --- | --- | --- | --- |
+| Pauses of 150 ms | 0; 37 | 158; 590 | 0; 0 |
+| One host withholds 25% of its CPU | 5; 53 | 1; 44 | 0; 35 |
+
+Counting the half permit for each stage by itself left 160 of the 590. With that version, 70% withheld from one host gave 10, and 25% from all 366. A host's first long stop cannot be told from a loss.
 
 ## Wrong guesses
 
@@ -97,4 +104,4 @@ These are worst extra waits in ms, of commit 4abdaeb6 on 32 cores. The runs on r
 | `machines-lost`†: a power loss; a freeze; a cut | **847; 745**; 1,913 | 300; 300; 2,000 |
 | `no-directory`: the cut; the return | **271; 140** | 100; 120 |
 
-The run of 5,179 ms (seed 911) refused 190 requests, and may have broken a promise: its verdict was not kept. None of these was traced. The waits of 1.86 s resemble the 1.7 s that remains for a verdict with no evidence, which `waited_for` in the history would show.
+The run of 5,179 ms (seed 911) refused 190 requests, and may have broken a promise: its verdict was not kept. [Streams before copies](streams-before-copies.md) has the causes, and later figures.

@@ -15,7 +15,7 @@ They were there for a reason. A stage that one gateway has given up may be back,
 | Witnesses watch every stage that was given up, all the time | Argued only. No resume would wait, but a lost zone would be dialled four times a second by every gateway, for as long as the directory is down |
 | **Witnesses confirm a verdict while resumes need it** | Chosen |
 
-A verdict answers the resumes that came before it. For later ones, one witness is asked about two stages of each silent machine, once for all that are waiting. If it reaches either, or cannot be asked, those stages are judged anew as before. In the simulator that costs a resume about 0.1 s.
+A verdict answers the resumes that came before it. For later ones, one witness is asked about two stages of each silent machine, once for all that are waiting. If it reaches either, or cannot be asked, those stages are judged anew as before. In the simulator that costs a resume about 0.1 s. [Late answers count too](streams-before-copies.md).
 
 **The first version was wrong.** It let a verdict stand for three permits, since a finding of witnesses is good for that long for running work, and renewed it ahead of time. No resume then waited at all. But running work is fenced by its permit, and another gateway's is not. A model tester's record had a stage come back, compute a prompt for one gateway, and be passed over by a resume at another, all within 100 ms. 3,000 seeds had not shown it. `TestAResumeFindsTheResultsOfAHolderThatHasJustReturned` does.
 
