@@ -190,19 +190,6 @@ func (g *Gateway) handOff(now clock.Time) {
 	g.awaitReturns(now)
 }
 
-// HandOff ends a share, from 0 to 1, of the generations that could resume at another gateway, with ErrHandedOff.
-// A server calls it while it cannot keep up with them, and its peers could.
-func (g *Gateway) HandOff(share float64) {
-	g.process.Node.Do(func(now clock.Time) {
-		movable := g.movable(now)
-		for i, generation := range movable {
-			if float64(i) < share*float64(len(movable)) {
-				g.owner.Cancel(generation, ErrHandedOff, now)
-			}
-		}
-	})
-}
-
 func (g *Gateway) awaitReturns(now clock.Time) {
 	g.handedOff, g.stayUntil = true, max(g.stayUntil, now+returnTime)
 }

@@ -27,8 +27,6 @@ type OtherGateway struct {
 	// URL is its [GatewayConfig.URL]. The scheme is "baton" if it is reached over the cluster's transport.
 	URL          string
 	ModelVersion string
-	// SameHost says that it runs on this gateway's machine.
-	SameHost bool
 
 	from     *Gateway
 	address  string
@@ -59,7 +57,7 @@ func (g *Gateway) AcceptRelays(dial func() (net.Conn, error)) { g.process.Node.A
 
 // wayTo reports false if no way to a gateway is private enough.
 func (g *Gateway) wayTo(other foreigner) (OtherGateway, bool) {
-	way := OtherGateway{URL: other.url, ModelVersion: other.model, SameHost: other.host == g.process.Config.Host, from: g, address: other.address, instance: other.instance}
+	way := OtherGateway{URL: other.url, ModelVersion: other.model, from: g, address: other.address, instance: other.instance}
 	to, err := url.Parse(other.url)
 	if other.url == "" || err != nil {
 		return way, false

@@ -40,7 +40,6 @@ type foreigner struct {
 	version
 	instance     uint64
 	address, url string
-	host         string
 	draining     bool
 	leftAt       clock.Time
 }
@@ -51,7 +50,7 @@ func (g *Gateway) noteVersions(changes []directory.Change) {
 		g.others.remove(change.Name, now)
 		info, ok := roster.Decode(change.Record)
 		other := foreigner{
-			version: version{info.Model, info.Protocol}, instance: change.Instance, address: change.Address, url: info.URL, host: info.Host, draining: info.Draining,
+			version: version{info.Model, info.Protocol}, instance: change.Instance, address: change.Address, url: info.URL, draining: info.Draining,
 		}
 		switch {
 		case change.Gone || !ok:

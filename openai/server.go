@@ -21,7 +21,6 @@ import (
 	"net/http"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton"
@@ -93,8 +92,7 @@ type Server struct {
 	pulses          *pulses
 	http            *http.Server
 
-	cpuWait atomic.Int64 // a time.Duration, of the latest period
-	ending  sync.Mutex   // held while a period ends, since each listener ends its own
+	ending sync.Mutex // held while a period ends, since each listener ends its own
 }
 
 // NewServer returns a server that is not yet listening.
@@ -163,7 +161,6 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 	go s.followStages(serving)
 	go s.watchReaders(serving)
-	go s.newShedder().run(serving)
 	s.gateway.AcceptRelays(func() (net.Conn, error) { return s.tunnels.dial(listener.Addr()) })
 	go func() { _ = s.http.Serve(s.connections.limit(s.connections.sharing.streams, turns)) }() // until Shutdown
 	if err := s.http.Serve(s.connections.limit(listener, turns)); !errors.Is(err, http.ErrServerClosed) {
@@ -176,7 +173,6 @@ func (s *Server) Serve(listener net.Listener) error {
 func (s *Server) endPeriod(cpuWait, lineWait time.Duration) {
 	s.ending.Lock()
 	defer s.ending.Unlock()
-	s.cpuWait.Store(int64(cpuWait))
 	s.intake.observe(max(cpuWait, s.intake.weigh(lineWait)))
 	if lineWait > maxLineWait {
 		cpuWait = max(cpuWait, lineWait)

@@ -27,7 +27,6 @@ type writers struct {
 	throttle *throttle
 	// otherWait is a time.Duration: what a token waits for the CPU or in the network, however short the line is.
 	otherWait atomic.Int64
-	lineWait  atomic.Int64 // likewise, for the last in line
 }
 
 // startWriters tells noteWait how long streams wait in line.
@@ -38,10 +37,7 @@ func startWriters(noteWait func(time.Duration)) *writers {
 		stop: stop, stopped: ctx.Done(), throttle: newThrottle(),
 	}
 	go func() {
-		lap := lap{report: func(wait time.Duration) {
-			w.lineWait.Store(int64(wait))
-			noteWait(max(wait, time.Duration(w.otherWait.Load())))
-		}}
+		lap := lap{report: func(wait time.Duration) { noteWait(max(wait, time.Duration(w.otherWait.Load()))) }}
 		for {
 			select {
 			case s := <-w.line:
