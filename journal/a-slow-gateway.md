@@ -24,9 +24,25 @@ A gateway that lacked CPU or lost packets kept its streams, and went on getting 
 
 One power loss of the last version hit a gateway that had been emptied, and is left out. Runs differ much, so only the direction is sure. The goal of 400 ms is met in two squeezes of three, and in no run with lost packets.
 
+## Lag that was not the gateway's
+
+- **Against the quickest peer,** each gateway on a starved host lagged in turn. It must now trail most ready peers, by their worst of about the last two seconds.
+- **At full size, a slow stage machine made its gateways look slow,** since their links waited. Proxies moved 15,720 streams, which took the slow stages with them, and the worst waited 3.8 s. The links' wait now counts only up to four times the gateway's own wait for the CPU or the network. That has not run at full size.
+
+## Clients without a proxy: hand-offs came too late
+
+Commit 8d7b6039 has a gateway hand resumable streams off by itself, while its CPU is taken from it and most peers on other machines are four times as quick. It was taken out again.
+
+| `gray-gateway-direct`, shortened; worst extra wait, ms | 30% of its CPU | 15% |
+| --- | --: | --: |
+| Without, on a quiet host | 578 | 3,586 |
+| With, on a host that withheld CPU | 1,966 | 7,100 |
+
+Those runs cannot be compared, and a second one with it starved the referee. But the cause showed: the first hand-off came 0.8 to 2.3 s after the squeeze, and in one run not until it had ended. Looking at itself, asking its peers and ending a stream each need the CPU that the gateway lacks. New requests were still refused. The judge has to be outside: use a proxy or the Go client.
+
 ## What stands in the way
 
-- **Lost packets** show in the lag only after a second, and one connection carries up to 1,024 streams, so TCP's timer stalls them all at once.
-- **A crowd is bound by the gateways' CPU.** On a busy host, 830 resumes took a gateway with two cores 0.5 s to accept.
-- **Clients without a proxy** get nothing from this. Their gateway would have to compare itself with its peers, hand streams off and pass new requests on.
+- **Lost packets** show in the lag only after 1.4 s, and one connection carries up to 1,024 streams, so TCP's timer stalls them all at once. Two later runs cost 540 and 1,223 ms, and their squeezes 235 and 1,158. The second had a starved host.
+- **A crowd is bound by the gateways' CPU,** at about 1,000 resumes a second each.
+- **The pace is each proxy's own.** With 40 proxies, 32 streams at a time is a whole gateway's load. At full size the calm moved 7,481 streams in 15 s, for lags of under 30 ms, and many waited longer for that.
 - A gateway that has been emptied fills again only with new requests.

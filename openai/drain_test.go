@@ -136,6 +136,12 @@ func TestPulseTellsHowLongTokensWait(t *testing.T) {
 	}
 }
 
+func TestASlowStageIsNoLagOfItsGateway(t *testing.T) {
+	const ms = time.Millisecond
+	wantSame(t, ownLag(ms, 300*ms), 4*ms)
+	wantSame(t, ownLag(15*ms, 40*ms), 40*ms)
+}
+
 func TestADrainWaitsForAFirstTokenOnlyIfTheClientHasNoCursor(t *testing.T) {
 	c := newCluster(t).start(1)
 	staying, leaving := c.front(), c.front()

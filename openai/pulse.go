@@ -15,6 +15,8 @@ import (
 
 const (
 	pulseInterval = 50 * time.Millisecond
+	// A round trip on a link meets the gateway's own wait up to linkWaits times.
+	linkWaits = 4
 	// processHeader tells a proxy which of its addresses lead to the same gateway.
 	processHeader = "Baton-Process"
 	// protocolHeader tells it which gateways can take over each other's state.
@@ -56,8 +58,12 @@ func (s *Server) readPulse() baton.Pulse {
 
 // lag is how long a token waits on its way in from the stages, or out to its client.
 func (s *Server) lag() time.Duration {
-	return max(s.gateway.LinkWait(), time.Duration(s.writers.otherWait.Load()))
+	return ownLag(time.Duration(s.writers.otherWait.Load()), s.gateway.LinkWait())
 }
+
+// ownLag counts the links' wait only as far as the gateway's own wait, for the CPU or the network, could explain it.
+// Links wait for a slow stage too, and streams that left this gateway for that would only take their stage with them.
+func ownLag(own, links time.Duration) time.Duration { return max(own, min(links, linkWaits*own)) }
 
 // serve calls answered after the first line.
 func (p *pulses) serve(w http.ResponseWriter, r *http.Request, answered func()) error {
