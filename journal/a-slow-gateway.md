@@ -27,7 +27,7 @@ One power loss of the last version hit a gateway that had been emptied, and is l
 ## Lag that was not the gateway's
 
 - **Against the quickest peer,** each gateway on a starved host lagged in turn. It must now trail most ready peers, by their worst of about the last two seconds.
-- **At full size, a slow stage machine made its gateways look slow,** since their links waited. Proxies moved 15,720 streams, which took the slow stages with them, and the worst waited 3.8 s. The links' wait now counts only up to four times the gateway's own wait for the CPU or the network. That has not run at full size.
+- **At full size, a slow stage machine made its gateways look slow,** since their links waited. Proxies moved 15,720 streams, which took the slow stages with them, and the worst waited 3.8 s. The links' wait now counts only up to four times the gateway's own wait for the CPU or the network. That has not run at full size. In one run on a busy host, a squeezed gateway then began to lose its streams after 1.1 s, where it had been 0.3. The squeeze cost 395 ms, and lost packets 1,061.
 
 ## Clients without a proxy: hand-offs came too late
 
