@@ -63,6 +63,7 @@ All entries follow, by subject.
 - [Seeing a large process exit at once](quick-exits.md)
 - [A fleet in which everything is late](a-late-fleet.md)
 - [A silent machine is one fact](silence-is-one-fact.md)
+- [A whole zone's loss: streams before copies](streams-before-copies.md)
 - [Work on a slow machine](slow-heirs.md)
 - [Telling a frozen engine from a slow one](frozen-engines.md)
 
