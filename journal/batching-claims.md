@@ -30,6 +30,19 @@ In the simulator, with seven gateways that come 20, 100 or 300 ms apart, a stage
 - **A first greeting looked like a guest that had got its name,** since an empty identity also has the epoch 0. Every arrival then called the roll, and the count stayed at 5.
 - **With 2,000 stages and three members on two shared cores, the directory fell behind** and stages became guests. A third of each gateway's time then went to welcoming them: it sorted all names, and settled its view, for each. It now finds a guest's predecessor by address, and settles once for all that have come.
 
+## Renewals under a flood
+
+`TestAFloodHoldsUpNoRenewal` has failed on busy hosts since this change. Twelve copies ran at once, each on two cores, which is harsher than CI. Each row is six runs.
+
+| The members | Least lease left, median | Runs that lost a lease | Clients served |
+| --- | --: | --: | --: |
+| As they are | 0.08 s | 3 | 399 to 680 |
+| One batch of claims at a time | 0.01 s | 2 | 352 to 607 |
+| Reads of single keys keep a place at the gate | 0.44 s | 1 | 133 to 254 |
+| That, and no batches, as before | 0.27 s | 1 | 94 to 126 |
+
+So renewals do not seem to wait behind batches. The reads that keep no place let about three times as much of the flood in, and that takes the members' CPU. Giving them a place again would slow a cold start, by an amount that was not measured, so nothing has changed. Alone on a host, three runs left 0.47 to 0.82 s.
+
 ## Readiness
 
 Until a gateway had approved of it, a stage asked all gateways of its version at each probe: by arithmetic, 168,000 connections for one round at full size. The fleet's harness probes no stage, so no run showed it, but Kubernetes does every 2 s. A stage now asks those that have a link with it, or with none three of each cell.
