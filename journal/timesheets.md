@@ -31,6 +31,8 @@ Only the last was built. A look asks every gateway and 128 stages a second, thos
 
 **A gateway's loss has no start.** The newest cursor's time seemed to say when it was last heard. Cursors are rare, so a kill looked unnoticed for 213 ms. Such an incident now counts from the first resume, and says so. It therefore leaves out the time that a client takes to notice a freeze.
 
+**A page that changes height loses clicks.** The table of first tokens vanished 10 s after the last one, and moved the buttons below it. A browser test's click then missed. The tables now keep their rows. A finding still moves the page as it comes or goes, so the tests press buttons by element and not by position.
+
 ## Naming the cause
 
 Each fault makes the others' symptoms. A starved process computes slowly and answers late, and a slow process raises its stage's mean. So causes are taken in order (CPU, disk, a full gateway, links, one engine, a stage), and a process that is explained is left out of the later comparisons.

@@ -201,10 +201,10 @@ func TestASecondUpMissesNothingOfTheFirst(t *testing.T) {
 func TestLivePageShowsNoOutcomeOfAnEarlierPrompt(t *testing.T) {
 	r, page := watchedRig(t, shape{gatewayFlags: calm})
 	page.MustElement("#length").MustSelectAllText().MustInput("3")
-	page.MustElement("#send").MustClick()
+	page.press("#send")
 	page.await(`$("#outcome").innerText === "completed, 3 tokens"`)
 	defer r.freeze("gateway/0")()
-	page.MustElement("#send").MustClick()
+	page.press("#send")
 	page.lookUp("17")
 	page.await(`$("#send").innerText === "Stop" && $("#outcome").innerText === ""`)
 	page.await(`$("#story").innerText === "the gateway does not answer"`)

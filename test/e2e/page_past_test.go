@@ -79,7 +79,7 @@ func TestLivePageLooksUpItsOwnLabelAndHasOneTimeZone(t *testing.T) {
 	zone := time.FixedZone("", -(9*60+30)*60)
 	began := time.Now().In(zone).Truncate(time.Second)
 	page.MustElement("#length").MustSelectAllText().MustInput("3")
-	page.MustElement("#send").MustClick()
+	page.press("#send")
 	page.await(`$("#outcome").innerText === "completed, 3 tokens" && $("#subject").innerText.includes("Pacific/Marquesas")`)
 	page.lookUp(page.MustElement("#completion").MustText())
 	page.await(`$("#story").innerText.includes("completed after 3 tokens")`)

@@ -43,7 +43,7 @@ func (p tab) awaitIncident(pattern string) {
 func (p tab) lookUp(id string) {
 	p.t.Helper()
 	p.MustElement("#request").MustSelectAllText().MustInput(id)
-	p.MustElement("#lookup button").MustClick()
+	p.press("#lookup button")
 }
 
 // completeAs runs a request of three tokens under an X-Request-Id.
@@ -90,7 +90,7 @@ func TestLivePageKnowsWhatIsMissingThroughARestart(t *testing.T) {
 	page.awaitIncident(incident)
 	page.awaitVerdict(verdict)
 	page.await(`$("#figures").innerText.includes("7 of 11") && $('.gone[data-name="fake/r2/s3"]').innerText.includes("rack-7")`)
-	page.MustElement("#incidents summary").MustClick()
+	page.press("#incidents summary")
 	page.awaitIncident("fake/r2/s0, fake/r2/s1, fake/r2/s2, fake/r2/s3")
 	page.fitsEveryScreen("missing")
 
@@ -104,7 +104,7 @@ func TestLivePageKnowsWhatIsMissingThroughARestart(t *testing.T) {
 
 	r.start(stageName(2, 0))
 	page.awaitVerdict("Degraded: fake/r2/s1, fake/r2/s2 and fake/r2/s3 on rack-7 are missing")
-	page.MustElement("#dismiss").MustClick()
+	page.press("#dismiss")
 	page.awaitVerdict(`Degraded: fake/r1/s1 on rack-7 is the only holder of stage 1\.$`)
 	page.await(`$("#dismiss").hidden && $("#figures").innerText.includes("8 of 8")`)
 	r.start(stageName(0, 1))
@@ -144,7 +144,7 @@ func TestLivePageSaysDownAndCountsTheRefusals(t *testing.T) {
 	page.await(`document.title === "baton · down"`)
 	page.awaitVerdict("Down: no replica serves stage 3; fake/r0/s3 and fake/r1/s3 on rack-7 are missing")
 	page.awaitIncident("gateway/0 refused every request")
-	page.MustElement("#send").MustClick()
+	page.press("#send")
 	page.awaitIncident("refused every request.*1 request refused")
 	page.fitsEveryScreen("down")
 	r.start(stageName(0, 3), stageName(1, 3))

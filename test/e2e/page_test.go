@@ -84,6 +84,13 @@ func (p tab) await(condition string) {
 	})
 }
 
+// press clicks a control that can be seen, wherever it is by then. A click at its last position would miss
+// if a finding had just come or gone above it, as they do on a busy machine.
+func (p tab) press(selector string) {
+	p.t.Helper()
+	p.await(fmt.Sprintf(`$(%q)?.checkVisibility() && !$(%[1]q).disabled && ($(%[1]q).click(), true)`, selector))
+}
+
 // fitsEveryScreen checks that nothing is cut off, at the widths of a phone, a tablet and a laptop.
 // With PAGE_PICTURES set to a folder, it leaves a picture of each there.
 func (p tab) fitsEveryScreen(name string) {
@@ -116,26 +123,26 @@ func TestLivePageFollowsAPromptThroughAKill(t *testing.T) {
 	const prompt = `<img src=x onerror=alert(1)> &amp; 世界`
 	page.MustElement("#prompt").MustSelectAllText().MustInput(prompt)
 	page.MustElement("#length").MustSelectAllText().MustInput(fmt.Sprint(endless))
-	page.MustElement("#send").MustClick()
+	page.press("#send")
 	page.await(`$$(".cell[data-routed]").length === 4 && $(".series.mean").getAttribute("d")`)
 	victim := cluster.awaitState(page.MustElement("#route .chip:nth-child(3)").MustText(), status.Serving)
 	page.await(fmt.Sprintf(`$('[data-name=%q]').innerText.includes("pid %d epoch %d")`, victim.Name, victim.PID, victim.Epoch))
 	must(t, syscall.Kill(victim.PID, syscall.SIGKILL))
 	page.await(fmt.Sprintf(`$('.gone[data-name=%q]:not([data-routed])') && $$(".cell[data-routed]").length === 4 && $(".incident") &&
 		$("#incidents").innerText.includes(%[1]q) && $("#answer mark").innerText.includes(%[1]q)`, victim.Name))
-	page.MustElement("#send").MustClick()
+	page.press("#send")
 	page.await(`$("#outcome").innerText === "stopped" && $("#control").innerText.includes("0 generations")`)
 
 	page.MustElement("#length").MustSelectAllText().MustInput("3")
-	page.MustElement("#send").MustClick()
+	page.press("#send")
 	page.await(fmt.Sprintf(`$("#outcome").innerText === "completed, 3 tokens" && /^( [a-z]{5}){3}$/.test($("#answer").textContent.replace(%q, ""))`, prompt))
 	cluster.run(strings.Fields(page.MustElement("#completion").MustText())[1:]...)
 	page.MustElement("#length").MustSelectAllText().MustInput("9999999")
-	page.MustElement("#send").MustClick()
+	page.press("#send")
 	page.await(`$("#outcome").innerText.includes("exceed the model")`)
 
 	page.MustElement("#length").MustSelectAllText().MustInput(fmt.Sprint(endless))
-	page.MustElement("#send").MustClick()
+	page.press("#send")
 	page.await(`/^[1-9]\d+ tokens/.test($("#outcome").innerText)`)
 	for replica := range 3 { // with no stage 0 left, the wait must show though it never ends
 		must(t, syscall.Kill(cluster.awaitState(stageName(replica, 0), status.Serving).PID, syscall.SIGKILL))

@@ -25,16 +25,17 @@ const sum = (parts) => parts.reduce((total, { seconds }) => total + seconds, 0);
  * @param {string} prefix
  */
 function table(title, whole, rows, prefix) {
-  if (!whole.typical) return [];
-  const headings = columns.map((column) => element("span", "heading quiet", `${column === "typical" ? "typical" : "slowest 1%"}: `, element("b", "", duration(whole[column])), " in all"));
+  // With no tokens the rows stay, or the boxes below would move whenever load came and went.
+  const amount = (/** @type {number} */ seconds) => (whole.typical ? duration(seconds) : "–");
+  const headings = columns.map((column) => element("span", "heading quiet", `${column === "typical" ? "typical" : "slowest 1%"}: `, element("b", "", amount(whole[column])), " in all"));
   // Bars are to the scale of their column, in which a stage that takes the whole wait fills it.
   const scales = columns.map((column) => Math.max(whole[column], ...rows.map((row) => sum(partsOf(row, prefix, column)))));
   const lines = rows.flatMap((row) => [
     element("span", "", row.name),
     ...columns.flatMap((column, i) => {
       const parts = partsOf(row, prefix, column);
-      const pieces = parts.map(({ phase, text, seconds }) => ({ kind: `in-${phase}`, share: seconds / (scales[i] ?? 1), title: `${duration(seconds)} ${text}` }));
-      return [element("span", "amount", duration(sum(parts))), bar(pieces)];
+      const pieces = parts.map(({ phase, text, seconds }) => ({ kind: `in-${phase}`, share: whole.typical ? seconds / (scales[i] ?? 1) : 0, title: `${duration(seconds)} ${text}` }));
+      return [element("span", "amount", amount(sum(parts))), bar(pieces)];
     }),
   ]);
   return [element("h3", "", title), element("span", ""), ...headings, ...lines];
