@@ -63,6 +63,7 @@ All entries follow, by subject.
 - [Seeing a large process exit at once](quick-exits.md)
 - [A fleet in which everything is late](a-late-fleet.md)
 - [A silent machine is one fact](silence-is-one-fact.md)
+- [A whole zone's loss: streams before copies](streams-before-copies.md)
 - [Work on a slow machine](slow-heirs.md)
 - [Telling a frozen engine from a slow one](frozen-engines.md)
 
@@ -95,6 +96,7 @@ All entries follow, by subject.
 - [Streams share a prefix's memory](shared-prefixes.md)
 - [Keeping batches under churn](batches-under-churn.md)
 - [Copies at the network's rate](copies-at-the-networks-rate.md)
+- [Standbys that keep level with a device](level-standbys.md)
 - [The cost of a byte](cost-of-a-byte.md)
 - [A stream that waits after a loss keeps its place in line](a-victims-place-in-line.md)
 - [Overload costs only the excess](overload-costs-the-excess.md)
