@@ -364,7 +364,7 @@ func (s *Stream) resume(cause error) {
 }
 
 // findGateway searches until a gateway accepts or patience runs out. The first search comes at
-// once, unless the last resume brought no token.
+// once, unless the last resume brought no token. Later ones wait for the pool's [budget].
 //
 // A rejection does not end the search. The request was good enough to be accepted, so whoever rejects
 // it now has another model, version or key file, and a gateway that would take it may be about to return.
@@ -378,11 +378,18 @@ func (s *Stream) findGateway(lost *connection, cause error) error {
 		if s.pause > 0 {
 			sleep(s.ctx, s.pause/2+rand.N(s.pause/2), recovered)
 		}
+		// Its turn may not have come in all that time, so a stream does not fail beside a ready gateway without asking.
+		if answer != nil && !s.watch.awaitBudget(s.ctx, s.kin(lost), last+s.watch.config.Patience-s.lostFor) && !s.watch.ready() {
+			break
+		}
 		_, recovered = s.watch.now()
 		answer = s.connect(lost)
 		now, _ := s.watch.now()
 		s.lostFor, last = s.lostFor+now-last, now
 		s.pause = min(2*s.pause+tick, maxPause)
+		if answer == nil {
+			s.watch.noteResumed(s.kin(lost))
+		}
 		if answer == nil || isFinal(answer) {
 			return answer
 		}

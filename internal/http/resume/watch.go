@@ -41,6 +41,7 @@ type watch struct {
 	turn       int
 	retries    float64 // see [maxRetries]
 	turnedAway map[class]*turnedAway
+	budget     budget
 }
 
 func startWatch(config Config, targets []target) *watch {
@@ -80,6 +81,7 @@ func (w *watch) look() {
 	defer w.mu.Unlock()
 	w.clock += tick
 	w.forgetRefusals()
+	w.refillBudget()
 	w.noteLags()
 	w.allowForStrain()
 	answering, reached := models{}, models{}
