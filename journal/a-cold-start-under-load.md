@@ -79,6 +79,32 @@ a66b53b0 still failed here: 2,000 stages, 84 gateways and the members were kille
 3. Gateways served as guests after 3 s, from their saved views. All stages in those were dead, so each borrowed one more cell a second. They had over 2,000 links within 13 s.
 4. They refused 2,000 to 4,000 resumes a second each, after parsing and hashing them. Their pulses fell silent, and proxies cut and resent 3.7 million times.
 
-Two causes are removed. A process that waits for a reserved name only reads. A gateway borrows no further while more than 320 of its holders have never answered: in a test it listed all 2,000, and now under 600. **Neither has been tried at full size.** The fourth is untouched. A proxy should hold its resumes while no gateway serves, and a gateway that cannot serve should refuse them unread.
+Two causes are removed. A process that waits for a reserved name only reads. A gateway borrows no further while more than 320 of its holders have never answered: in a test it listed all 2,000, and now under 600. **Neither has been tried at full size.** The fourth has [a budget](#a-budget-for-resumes) now.
 
 **What else is left.** A resume from a gateway that has yet to publish its first cell, as a guest cannot, and whose state has moved, still lists the whole fleet. At least one gateway did so in two of the four good runs. Only that resume's questions go there.
+
+## A budget for resumes
+
+Each waiting stream searched again every 250 to 500 ms, and a resume's search asks every gateway. So tries grew with streams times gateways.
+
+**The rule.** A stream's first search is free, so a zone's loss waits for nothing new. Later searches share the pool's budget, which earns 400 tries a second, and four searches for each accepted resume. A search costs a try for each gateway. Streams wait in a line for each key, model, tier, version and cell. Lines take turns, and an acceptance serves its own line first. A stream whose patience ends in line asks once more if some gateway is ready.
+
+With a fake clock, 2,000 streams and four gateways that answer 503:
+
+| | Before | After |
+| --- | --: | --: |
+| Tries in 4 s, after the first searches | 84,239 | 1,600 |
+| Until the last stream's next token, once one gateway serves | Not measured | 0.6 s |
+
+The 0.6 s is the longest pause and one token's time. It is the worst of four cases: one key, a key for each stream, a gateway whose pulse says that it does not serve, and 1,900 streams whose key stays refused.
+
+**This has not run at full size,** and no zone's loss was timed with it. By arithmetic, 40 proxies would send each of 84 gateways 190 tries a second, where it refused 2,000 to 4,000.
+
+| Considered, and not built | Why not |
+| --- | --- |
+| Hold resumes until a pulse is ready | A gateway that is full, behind or without its tokenizer still takes them |
+| A few places for searching streams | Resumes that a gateway holds for long would keep all of them |
+| A rate for each line | It grows with keys and cells |
+| Later searches ask only three gateways | They might never reach the one that accepts |
+
+**What is left.** First searches still cost a try for each stream and gateway, once. That is cheap while gateways are down, and not if they are up and refuse. A gateway still parses a resume before it refuses it. With 84 gateways a pool earns five searches a second, so a stream can wait long behind many that are refused for reasons of their own, in its line or in many others.
