@@ -7,7 +7,7 @@ A gateway that lacked CPU or lost packets kept its streams, and went on getting 
 ## What was built
 
 - **The pulse tells the lag:** the longer of the wait for the CPU or the network, and the queueing on the links to stages. Under a squeeze that left 15% of the CPU it read 20 to 40 ms within 0.4 s, against 1 to 5 at the peers. With 15% of packets lost it read 200 ms, but only after a second.
-- **A gateway that lags far behind a ready peer** gets no new requests, and loses its streams 32 at a time. The next goes when one has had a token at its new gateway, so the pace is whatever the peers and stages can take: about 800 a second for each proxy.
+- **A gateway that lags far behind a ready peer** gets no new requests, and loses its streams a few at a time. The next goes when one has had a token at its new gateway, so the pace is whatever the peers and stages can take: about 800 a second for each of two proxies.
 - **A crowd of resumes takes turns,** 16 for each gateway. Each chooses its gateway when its turn comes, so a quick one takes more.
 - **A stage finds a completion's bindings by its tag.** It had gone through all of them for each question and each resume, which was 19% of its time in the second after a gateway's loss. Its gain was not measured by itself.
 
@@ -29,6 +29,22 @@ One power loss of the last version hit a gateway that had been emptied, and is l
 - **Against the quickest peer,** each gateway on a starved host lagged in turn. It must now trail most ready peers, by their worst of about the last two seconds.
 - **At full size, a slow stage machine made its gateways look slow,** since their links waited. Proxies moved 15,720 streams, which took the slow stages with them, and the worst waited 3.8 s. The links' wait now counts only up to four times the gateway's own wait for the CPU or the network. That has not run at full size. In one run on a busy host, a squeezed gateway then began to lose its streams after 1.1 s, where it had been 0.3. The squeeze cost 395 ms, and lost packets 1,061.
 
+## Many proxies
+
+At full size, the calm [moved 7,481 streams in 15 s](where-the-time-goes-2.md) for lags of 25 to 29 ms, and they waited 0.4 to 0.9 s. Each of 40 proxies moved 32 at a time: a gateway's whole load. In a zone's loss, proxies passed over survivors that lagged a little, and two or three gateways took a cell's crowd.
+
+Three rules were added. **None has been measured on real processes.** The figures are from `lag_pools_test.go`, with fake gateways and a fake clock.
+
+| Rule | Case | Before | After |
+| --- | --- | --: | --: |
+| All pools together move 64 at a time, each by its share of the gateway's streams | Moved at once by 8 pools | 256 | 64 |
+| Streams stay until the lag, summed over ticks, is what the pool's moves have lately taken | Moved by a second lag of 28 ms for 1 s, when moves take 900 ms | all 64 that were left | 0 |
+| A lost stream takes the shortest wait: the lag, plus 1 ms for each resume that all pools are likely to have in line | Of 400 resumes, sent to the one of two survivors that lags by 30 ms | 0 | 120 to 200 |
+
+Two pools move as many at once as they did, so `gray-gateway` should keep its pace. New requests still go elsewhere at once.
+
+A higher limit for lag was not tried: a gateway with 15% of its CPU reads 20 to 40 ms, as the calm's did. Nor was a lower one for new requests, which would take conversations from their prefixes on any busy host.
+
 ## Clients without a proxy: hand-offs came too late
 
 Commit 8d7b6039 has a gateway hand resumable streams off by itself, while its CPU is taken from it and most peers on other machines are four times as quick. It was taken out again.
@@ -44,5 +60,6 @@ Those runs cannot be compared, and a second one with it starved the referee. But
 
 - **Lost packets** show in the lag only after 1.4 s, and one connection carries up to 1,024 streams, so TCP's timer stalls them all at once. Two later runs cost 540 and 1,223 ms, and their squeezes 235 and 1,158. The second had a starved host.
 - **A crowd is bound by the gateways' CPU,** at about 1,000 resumes a second each.
-- **The pace is each proxy's own.** With 40 proxies, 32 streams at a time is a whole gateway's load. At full size the calm moved 7,481 streams in 15 s, for lags of under 30 ms, and many waited longer for that.
+- **A calm run can still cut streams.** A pool learns what a move costs only by moving some, and a small lag that lasts a second or two outweighs any move. Shares are rounded up, so over 64 pools move one each.
+- **With many proxies, a gateway that is truly slow is emptied more slowly than before,** and takes part of a crowd if its lag reads low.
 - A gateway that has been emptied fills again only with new requests.

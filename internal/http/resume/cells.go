@@ -29,7 +29,7 @@ func (s *search) confine(g *gateway) string {
 
 // inCell reports whether a gateway is in the cell that the request belongs to, and would take it.
 func (s *search) inCell(g *gateway) bool {
-	if s.cell == "" || g.cell != s.cell || g.lags || g.machine.inDoubt() || s.clock < g.shunnedUntil {
+	if s.cell == "" || g.cell != s.cell || s.avoids(g) || g.machine.inDoubt() || s.clock < g.shunnedUntil {
 		return false
 	}
 	return s.rank(g) == rankReady || s.resuming() && s.rank(g) == rankFull

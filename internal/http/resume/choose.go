@@ -123,7 +123,7 @@ func (s *search) rank(g *gateway) rank {
 		return rankOtherProtocol
 	case g.state != unknown && !g.beat.Ready || g.silent():
 		return rankFull
-	case s.clock < g.shunnedUntil || g.lags || g.machine.inDoubt():
+	case s.clock < g.shunnedUntil || s.avoids(g) || g.machine.inDoubt():
 		return rankShunned
 	case g.state == unknown && !s.resuming(): // its version may have no share
 		return rankShunned
@@ -142,7 +142,7 @@ func (s *search) mayBeSwamped(g *gateway) bool {
 func (s *search) compare(a, b *gateway) int {
 	line := 0
 	if s.resuming() {
-		line = cmp.Compare(a.asking.Load(), b.asking.Load())
+		line = cmp.Compare(s.wait(a), s.wait(b))
 	}
 	switch inCell := s.inCell(a); {
 	case inCell == s.inCell(b):

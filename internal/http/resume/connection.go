@@ -39,7 +39,7 @@ type connection struct {
 	// Guarded by the watch's lock.
 	lastWaits uint64
 	quiet     time.Duration
-	shed      bool // it counts in the watch's moving, until its stream has gone on
+	shed      bool // it counts in its gateway's moving, until its stream has gone on
 }
 
 // newConnection puts a connection under watch. The caller holds the lock.

@@ -63,6 +63,7 @@ type gateway struct {
 	carrier *carrier
 	stop    context.CancelFunc
 	asking  atomic.Int32 // our requests that it has yet to answer
+	moving  atomic.Int32 // our streams that it has shed, until they go on
 
 	// The rest is guarded by the watch's lock.
 	state          state
@@ -85,6 +86,8 @@ type gateway struct {
 	lag            time.Duration // smoothed
 	recentLag      time.Duration // its fading peak
 	lags           bool          // far behind its peers
+	lagCost        time.Duration // what that has lately cost each of its streams
+	mayMove        int           // our share of [allMoving]
 	dialledAt      time.Duration // when the pulse was last asked for
 	hangUpPulse    context.CancelCauseFunc
 	shunnedUntil   time.Duration

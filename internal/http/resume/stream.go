@@ -78,9 +78,10 @@ type Stream struct {
 	due    []Event
 	err    error
 
-	moving  bool // see [maxMoving]
-	resumes int
-	strays  int // earlier tries of its own, each of which could still take its place once
+	shedFrom *gateway // until it has gone on; see [maxMoving]
+	shedAt   time.Time
+	resumes  int
+	strays   int // earlier tries of its own, each of which could still take its place once
 	// mayBeBilled means that one of them may have reached a gateway.
 	mayBeBilled bool
 	inDoubt     bool // see begin
@@ -225,7 +226,10 @@ func (s *Stream) noteToken(token model.Token, cursor []byte) {
 	s.cursor = append(s.cursor[:0], cursor...)
 	s.lostFor, s.pause, s.cuts = 0, 0, 0
 	s.conn.movable.Store(true)
-	s.endMove()
+	if s.shedFrom != nil {
+		s.watch.noteMove(time.Since(s.shedAt))
+		s.endMove()
+	}
 	if s.strays <= 0 && !s.started.Load() {
 		s.started.Store(true)
 	}
@@ -236,15 +240,15 @@ func (s *Stream) closeConnection() time.Duration {
 	quiet := s.conn.close() // after which the watch sheds it no more
 	if s.conn.shed {
 		s.endMove()
-		s.moving = true
+		s.shedFrom, s.shedAt = s.conn.gateway, time.Now()
 	}
 	return quiet
 }
 
 func (s *Stream) endMove() {
-	if s.moving {
-		s.moving = false
-		s.watch.moving.Add(-1)
+	if s.shedFrom != nil {
+		s.shedFrom.moving.Add(-1)
+		s.shedFrom = nil
 	}
 }
 

@@ -30,8 +30,8 @@ type watch struct {
 	ctx    context.Context
 	stop   context.CancelFunc
 
-	turns  *semaphore.Weighted // see awaitTurn
-	moving atomic.Int32        // see [maxMoving]
+	turns    *semaphore.Weighted // see awaitTurn
+	moveCost atomic.Int64        // see noteMove
 
 	mu         sync.Mutex
 	gateways   []*gateway
@@ -42,6 +42,8 @@ type watch struct {
 	retries    float64 // see [maxRetries]
 	turnedAway map[class]*turnedAway
 	budget     budget
+
+	othersPerOwn int // how many streams others have for each of ours
 }
 
 func startWatch(config Config, targets []target) *watch {
