@@ -78,9 +78,10 @@ type Stream struct {
 	due    []Event
 	err    error
 
-	moving  bool // see [maxMoving]
-	resumes int
-	strays  int // earlier tries of its own, each of which could still take its place once
+	shedFrom *gateway // until it has gone on; see [maxMoving]
+	shedAt   time.Time
+	resumes  int
+	strays   int // earlier tries of its own, each of which could still take its place once
 	// mayBeBilled means that one of them may have reached a gateway.
 	mayBeBilled bool
 	inDoubt     bool // see begin
@@ -225,7 +226,10 @@ func (s *Stream) noteToken(token model.Token, cursor []byte) {
 	s.cursor = append(s.cursor[:0], cursor...)
 	s.lostFor, s.pause, s.cuts = 0, 0, 0
 	s.conn.movable.Store(true)
-	s.endMove()
+	if s.shedFrom != nil {
+		s.watch.noteMove(time.Since(s.shedAt))
+		s.endMove()
+	}
 	if s.strays <= 0 && !s.started.Load() {
 		s.started.Store(true)
 	}
@@ -236,15 +240,15 @@ func (s *Stream) closeConnection() time.Duration {
 	quiet := s.conn.close() // after which the watch sheds it no more
 	if s.conn.shed {
 		s.endMove()
-		s.moving = true
+		s.shedFrom, s.shedAt = s.conn.gateway, time.Now()
 	}
 	return quiet
 }
 
 func (s *Stream) endMove() {
-	if s.moving {
-		s.moving = false
-		s.watch.moving.Add(-1)
+	if s.shedFrom != nil {
+		s.shedFrom.moving.Add(-1)
+		s.shedFrom = nil
 	}
 }
 
@@ -364,7 +368,7 @@ func (s *Stream) resume(cause error) {
 }
 
 // findGateway searches until a gateway accepts or patience runs out. The first search comes at
-// once, unless the last resume brought no token.
+// once, unless the last resume brought no token. Later ones wait for the pool's [budget].
 //
 // A rejection does not end the search. The request was good enough to be accepted, so whoever rejects
 // it now has another model, version or key file, and a gateway that would take it may be about to return.
@@ -378,11 +382,18 @@ func (s *Stream) findGateway(lost *connection, cause error) error {
 		if s.pause > 0 {
 			sleep(s.ctx, s.pause/2+rand.N(s.pause/2), recovered)
 		}
+		// Its turn may not have come in all that time, so a stream does not fail beside a ready gateway without asking.
+		if answer != nil && !s.watch.awaitBudget(s.ctx, s.kin(lost), last+s.watch.config.Patience-s.lostFor) && !s.watch.ready() {
+			break
+		}
 		_, recovered = s.watch.now()
 		answer = s.connect(lost)
 		now, _ := s.watch.now()
 		s.lostFor, last = s.lostFor+now-last, now
 		s.pause = min(2*s.pause+tick, maxPause)
+		if answer == nil {
+			s.watch.noteResumed(s.kin(lost))
+		}
 		if answer == nil || isFinal(answer) {
 			return answer
 		}

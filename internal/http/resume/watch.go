@@ -30,8 +30,8 @@ type watch struct {
 	ctx    context.Context
 	stop   context.CancelFunc
 
-	turns  *semaphore.Weighted // see awaitTurn
-	moving atomic.Int32        // see [maxMoving]
+	turns    *semaphore.Weighted // see awaitTurn
+	moveCost atomic.Int64        // see noteMove
 
 	mu         sync.Mutex
 	gateways   []*gateway
@@ -41,6 +41,9 @@ type watch struct {
 	turn       int
 	retries    float64 // see [maxRetries]
 	turnedAway map[class]*turnedAway
+	budget     budget
+
+	othersPerOwn int // how many streams others have for each of ours
 }
 
 func startWatch(config Config, targets []target) *watch {
@@ -80,6 +83,7 @@ func (w *watch) look() {
 	defer w.mu.Unlock()
 	w.clock += tick
 	w.forgetRefusals()
+	w.refillBudget()
 	w.noteLags()
 	w.allowForStrain()
 	answering, reached := models{}, models{}
