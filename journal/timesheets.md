@@ -65,9 +65,12 @@ The cost is the share of CPU profile samples in the counting and answering code,
 | The cheapest step (13 µs in all), 3,000 streams | 0.47% | 0.66% |
 | The default model, 30 streams | 0.56% | no sample |
 
+A model tester who saw only screenshots, with no word of the causes, then judged seven clusters rightly: three starved gateways, two slow links and two with no fault. The draw gave it no slow stage. It found the slow links unmarked below the headline, the slowest 1%'s parts not adding up, and several figures without units.
+
 ## What is left
 
 - The gateway that somebody looks at works in proportion to the fleet, as it already did to list it. Summing 2,000 sheets with a slow link among them took 0.11 to 0.14 s a round, on a busy machine.
+- A cable that is narrow or loses packets is named by one or two of its paths, and not by its machine.
 - A trace has only the gateway's round trips, so it misses a slow link between two stages. Telling the owner would take a message.
 - A first token's phases overlap, since a long prompt is in several stages at once.
 - A stream that runs in another cell brings no times of silence with its moves.

@@ -1,11 +1,14 @@
 package proxy
 
 import (
+	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -22,6 +25,7 @@ type direct struct {
 	gateway *baton.Gateway
 	server  *openai.Server
 	url     string
+	used    chan *net.TCPConn
 
 	mu      sync.Mutex
 	sockets []*net.TCPConn
@@ -37,7 +41,7 @@ func newDirect(t *testing.T, stepDelay time.Duration, keys ...string) *direct {
 	stage, err := baton.StartStage(t.Context(), baton.StageConfig{Node: node, Model: m, Replica: baton.AnyFree})
 	must(t, err)
 	t.Cleanup(stage.Close)
-	d := &direct{billed: map[string]bool{}}
+	d := &direct{billed: map[string]bool{}, used: make(chan *net.TCPConn)}
 	d.gateway, err = baton.StartGateway(t.Context(), baton.GatewayConfig{Node: node, Model: m, Index: baton.AnyFree})
 	must(t, err)
 	t.Cleanup(d.gateway.Close)
@@ -46,6 +50,7 @@ func newDirect(t *testing.T, stepDelay time.Duration, keys ...string) *direct {
 	must(t, err)
 	d.server = openai.NewServer(openai.Config{Gateway: d.gateway, Tokenizer: m, APIKeys: keys, Logger: quiet, Meter: d.meter})
 	d.url = "http://" + d.Addr().String()
+	go d.sortSockets(t.Context())
 	go func() { _ = d.server.Serve(d) }()
 	t.Cleanup(func() { _ = d.server.Shutdown(t.Context()) })
 	return d
@@ -58,14 +63,49 @@ func (d *direct) meter(read func() openai.Usage) func(openai.Outcome) {
 	return func(openai.Outcome) {}
 }
 
+// Accept passes over sockets that close unused. A dial that is slow, as on a busy host, is made twice and leaves one.
 func (d *direct) Accept() (net.Conn, error) {
-	conn, err := d.Listener.Accept()
-	if err == nil {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.sockets = append(d.sockets, conn.(*net.TCPConn))
+	conn, open := <-d.used
+	if !open {
+		return nil, net.ErrClosed
 	}
-	return conn, err
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.sockets = append(d.sockets, conn)
+	return conn, nil
+}
+
+func (d *direct) sortSockets(ctx context.Context) {
+	var sorting sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	for conn, err := d.Listener.Accept(); err == nil; conn, err = d.Listener.Accept() {
+		sorting.Go(func() {
+			defer context.AfterFunc(ctx, func() { conn.Close() })()
+			if socket := conn.(*net.TCPConn); awaitByte(socket) {
+				select {
+				case d.used <- socket:
+					return
+				case <-ctx.Done():
+				}
+			}
+			conn.Close()
+		})
+	}
+	cancel()
+	sorting.Wait()
+	close(d.used)
+}
+
+// awaitByte reports whether a socket gets a byte, which it leaves unread.
+func awaitByte(socket *net.TCPConn) (got bool) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Read(func(fd uintptr) bool {
+			n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
+			got = n > 0
+			return !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EINTR)
+		})
+	}
+	return got
 }
 
 // wantSockets returns the latest that the gateway has accepted. The first is the pulse's.
