@@ -95,7 +95,7 @@ func randomRequest(random *rand.Rand, prompts []*prompt) *Request {
 }
 
 // badRequest may borrow a cursor that belongs to another request.
-func badRequest(random *rand.Rand, cursor string) *Request {
+func badRequest(random *rand.Rand, cursor string, twoReleases bool) *Request {
 	const path, chat, valid = "/v1/completions", "/v1/chat/completions", `{"model":"fake","prompt":"a"`
 	all := []Bad{
 		{Path: path, Body: valid, Status: 400, Code: "invalid_json"},
@@ -106,7 +106,6 @@ func badRequest(random *rand.Rand, cursor string) *Request {
 		{Path: path, Body: valid + `,"max_tokens":131072}`, Status: 400, Code: "context_length_exceeded"},
 		{Path: path, Body: valid + `,"max_tokens":-1}`, Status: 400, Names: "max_tokens"},
 		{Path: path, Body: valid + `,"stream":"yes"}`, Status: 400, Code: "invalid_type", Names: "stream"},
-		{Path: path, Body: valid + `,"n":17}`, Status: 400, Code: "invalid_value"},
 		{Path: path, Body: valid + `,"n":2,"stream":true,"resumable":true}`, Status: 400, Code: "unsupported_parameter"},
 		{Path: path, Body: valid + `,"maxTokens":2}`, Status: 400, Names: "maxTokens"},
 		{Path: path, Body: valid + `,"stop":"` + strings.Repeat("x", 257) + `"}`, Status: 400, Names: "stop"},
@@ -117,6 +116,9 @@ func badRequest(random *rand.Rand, cursor string) *Request {
 			Path: path, Body: valid + `,"stream":true,"resumable":true,"seen_token_ids":[1]}`,
 			Header: "Last-Event-ID", Value: cmp.Or(cursor, "nonsense"), Status: 400,
 		},
+	}
+	if !twoReleases { // ea9b975e has no choices, and says so with another code
+		all = append(all, Bad{Path: path, Body: valid + `,"n":17}`, Status: 400, Code: "invalid_value"})
 	}
 	return &Request{Bad: &all[random.IntN(len(all))], hangUpAfter: -1}
 }

@@ -30,6 +30,8 @@ type scene struct {
 
 	// cursorsStayHome keeps clients from taking a cursor to another gateway, since it may be of another release.
 	cursorsStayHome bool
+	// twoReleases is set if an older release answers some of the requests.
+	twoReleases bool
 	// fewResumes keeps clients from resuming unforced, which could use up their signed resumes.
 	fewResumes bool
 	// harmless means that no fault of the scene lets a step run twice.

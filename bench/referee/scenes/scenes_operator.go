@@ -31,6 +31,7 @@ func balanced(s *scene) {
 
 func (s *scene) upgradeMachines(disturb func(killed, frozen int, gateway *node)) {
 	s.prepare(6000, 20000)
+	s.twoReleases = true
 	s.deploy(s.old, 3)
 	s.load(32)
 	time.Sleep(pastLease)

@@ -34,7 +34,7 @@ func (s *scene) load(clients int) {
 					r.switchEvery = 0
 				}
 				if random.IntN(15) == 0 {
-					r = badRequest(random, cursor)
+					r = badRequest(random, cursor, s.twoReleases)
 				}
 				cursor = s.pursue(ctx, r, random.IntN(len(s.gateways)))
 			}
