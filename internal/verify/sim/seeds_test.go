@@ -41,6 +41,7 @@ type tally struct {
 	steps, redone, failovers, fenced, n int
 	replayed, replaying                 int // tokens, and the seeds that had any
 	worstWait                           time.Duration
+	digest                              uint64 // of all records, so that a refactoring can show that it has changed no run
 	failures                            map[string][]uint64 // by symptom
 	earliest                            *Result
 	reached                             [situationCount]int
@@ -56,7 +57,7 @@ func (t *tally) add(r *Result) {
 	t.events, t.generations, t.failed = t.events+r.Events, t.generations+f.Generations, t.failed+f.Failed
 	t.steps, t.redone, t.failovers, t.fenced = t.steps+f.Steps, t.redone+f.RedoneSteps, t.failovers+f.Failovers, t.fenced+f.FencedFrames
 	t.replayed, t.replaying = t.replayed+r.Replayed, t.replaying+min(r.Replayed, 1)
-	t.worstWait = max(t.worstWait, f.WorstWait)
+	t.worstWait, t.digest = max(t.worstWait, f.WorstWait), t.digest+r.Digest
 	for s, did := range r.reached {
 		if did {
 			t.reached[s]++
@@ -124,8 +125,8 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	t.Logf("%d seeds from %d: %d events, %d generations (%d failed), %d steps (%d redone), %d failovers, %d fenced frames, worst covered wait %v",
-		sum.n, *firstSeed, sum.events, sum.generations, sum.failed, sum.steps, sum.redone, sum.failovers, sum.fenced, sum.worstWait)
+	t.Logf("%d seeds from %d: %d events, %d generations (%d failed), %d steps (%d redone), %d failovers, %d fenced frames, worst covered wait %v, digest %016x",
+		sum.n, *firstSeed, sum.events, sum.generations, sum.failed, sum.steps, sum.redone, sum.failovers, sum.fenced, sum.worstWait, sum.digest)
 	t.Logf("%7d seeds: a resume took %d tokens one at a time, since no transcript had them", sum.replaying, sum.replayed)
 	for s, seeds := range sum.reached {
 		t.Logf("%7d seeds: %s", seeds, situationNames[s])
