@@ -85,7 +85,7 @@ func (h *Holder) noteRelaunched(s *link.Session, m *wire.SendCache) {
 
 // endLeftStream is for a binding that only a client's resume can still want. That searches, so a drain can hand its results on.
 func (h *Holder) endLeftStream(b *binding, now clock.Time) {
-	b.cut = b.hasCursor
+	b.ended.cut = b.hasCursor
 	h.unbind(b, &wire.Unbind{Linger: !b.owner.absent, Finished: b.owner.absent, Delivered: b.surelyDelivered()}, now)
 }
 
@@ -120,7 +120,7 @@ func (h *Holder) keepOnlyResults(o *owner, now clock.Time) {
 		if b.stateless && b.in.Cursor > b.known && !h.isLast() { // its last input is a token, made of all earlier outputs
 			h.forgetLog(b, min(b.in.Cursor-1, b.log.Len()))
 		}
-		if !b.dropped {
+		if !b.life.dropped() {
 			h.countResults(b, b.claimed-h.deliveredBytes(b))
 		}
 	}

@@ -73,7 +73,7 @@ func (h *Holder) evictBatch(bytes int64, now clock.Time) {
 		if h.free() >= bytes {
 			return
 		}
-		if b.pins > 0 || b.dropped || b.refills != nil { // unsent outputs cannot leave before their refill is done
+		if b.pins > 0 || b.life.dropped() || b.refills != nil { // unsent outputs cannot leave before their refill is done
 			continue
 		}
 		if !b.isLeaving() {
@@ -82,7 +82,7 @@ func (h *Holder) evictBatch(bytes int64, now clock.Time) {
 		if !b.stateless {
 			h.handBack(b, now)
 		}
-		if h.free() < bytes && !b.dropped {
+		if h.free() < bytes && !b.life.dropped() {
 			h.forgetPassedLog(b)
 		}
 	}

@@ -84,7 +84,7 @@ func (h *Holder) withdrawStep(i int, now clock.Time) {
 	job.positions, job.untimed = job.positions-job.steps[i].Count, true
 	job.steps, job.bindings = slices.Delete(job.steps, i, i+1), slices.Delete(job.bindings, i, i+1)
 	job.ids, job.gathered = slices.Delete(job.ids, i, i+1), slices.Delete(job.gathered, i, i+1)
-	b.stepping, b.queued = false, false
+	b.stepping, b.turn = false, turnIdle
 	h.tellCall(b, wire.InCall{})
 	if b.owner != nil {
 		h.finishYield(b)

@@ -37,17 +37,17 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 		endedAt = b.owner.absentAt - ownerSilence
 	}
 	h.retire(b, now)
-	b.cut, b.replaced = b.cut || m.Linger && !m.Replaced && b.hasCursor, m.Replaced
+	b.ended.cut, b.ended.replaced = b.ended.cut || m.Linger && !m.Replaced && b.hasCursor, m.Replaced
 	if m.Replaced && b.role == wire.Copying { // it ran the steps before it became a copy
 		b.role = wire.Current
 	}
-	b.handedOff, b.finished, b.delivered = m.HandedOff, m.Finished, m.Delivered
-	b.atRest = m.AtRest
+	b.ended.handedOff, b.ended.finished, b.delivered = m.HandedOff, m.Finished, m.Delivered
+	b.ended.atRest = m.AtRest
 	h.leaveTranscript(b, m.Transcript, now)
 	if m.Linger || m.Finished {
-		b.retireUntil = endedAt + wire.ResultsTime
+		b.ended.until = endedAt + wire.ResultsTime
 	}
-	if b.retireUntil > 0 && b.role == wire.Current && !b.atRest {
+	if b.ended.until > 0 && b.role == wire.Current && !b.ended.atRest {
 		h.countResults(b, h.remnantBytes(b))
 	}
 	if m.Linger {
@@ -69,13 +69,13 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 	}
 	b.workSince = now
 	h.finishRetiring(b, now)
-	if !b.dropped && !b.remnant {
+	if !b.life.dropped() && !b.life.remnant() {
 		h.cache.retired = append(h.cache.retired, b)
 	}
 }
 
 func (h *Holder) finishRetiring(b *binding, now clock.Time) {
-	if b.owner == nil && (b.saving == nil || b.unloading) && (b.finished || now >= b.retireUntil || b.isSavedVictim()) {
+	if b.owner == nil && (b.saving == nil || b.residence == unloading) && (b.ended.finished || now >= b.ended.until || b.isSavedVictim()) {
 		h.shed(b, now)
 	}
 }
@@ -91,7 +91,7 @@ func (h *Holder) borrow(keys []wire.Key, now clock.Time) {
 	if !h.store.Spills(now) {
 		needed += int64(chunks * h.chunkPositions * h.copyBytes)
 	}
-	if h.free()+h.store.Spare() >= needed && lender.isolation.Level < wire.Apart && !lender.yielding {
+	if h.free()+h.store.Spare() >= needed && lender.isolation.Level < wire.Apart && !lender.yield.begun() {
 		h.keep(lender, keys[:chunks], h.config.KeepTurns, now)
 	}
 }
@@ -134,7 +134,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, lasts time.Duration, now cloc
 		moving += 2 * h.costs.Export.Of(positions)
 	}
 	worthIt := moving < h.costs.Run.Of(positions) || b.isSavedVictim() || b.role == wire.Copying // whose engine may never have run
-	if lasts == 0 || len(keys) == 0 || b.isolation.Pinned || b.unloading || b.stateless || b.consumed.Length > 0 || !worthIt {
+	if lasts == 0 || len(keys) == 0 || b.isolation.Pinned || b.residence == unloading || b.stateless || b.consumed.Length > 0 || !worthIt {
 		return nil
 	}
 	s := cmp.Or(b.saving, &saving{})
@@ -183,13 +183,13 @@ func (h *Holder) hints(keys []wire.Key, prompt int, now clock.Time) (hints []uin
 func (h *Holder) expireRetired(now clock.Time) {
 	h.cache.retired = slices.DeleteFunc(h.cache.retired, func(b *binding) bool {
 		if now >= b.workSince+lingerTime {
-			b.finished = true
+			b.ended.finished = true
 			h.stopSaving(b, now)
 			h.shed(b, now)
 		} else {
 			h.finishRetiring(b, now)
 		}
-		return b.dropped || b.remnant
+		return b.life.dropped() || b.life.remnant()
 	})
 	h.expireResults(now, now)
 	h.remnants.stopWaiting(now)

@@ -30,7 +30,7 @@ func (h *Holder) offerCopy(b *binding, f *feed) {
 	if b.role != wire.Current { // the reader has overtaken its Activate
 		due = b.computed()
 	}
-	repairing := b.released < due && !b.yielding && (!f.catchUp || b.computed() > 0)
+	repairing := b.released < due && !b.yield.begun() && (!f.catchUp || b.computed() > 0)
 	if copyable <= f.Next() && !f.caughtUp && !repairing {
 		h.sendCopy(b, f, 0, nil, nil, true)
 	}
@@ -87,7 +87,7 @@ func (h *Holder) startCopy(b *binding, f *feed, most int) {
 	if b.notes != nil {
 		end = min(end, max(f.Next(), b.firstToken())+maxNotesPerCopy)
 	}
-	if !f.closed && !b.stateless && end > f.Next() && (b.yielding || h.claimLink(Export{b, f})) {
+	if !f.closed && !b.stateless && end > f.Next() && (b.yield.begun() || h.claimLink(Export{b, f})) {
 		f.exporting = true
 		h.addTransfer(transfer{from: b, feed: f, start: f.Next(), count: end - f.Next(), all: end == copyable})
 	}
@@ -144,8 +144,8 @@ func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clo
 			h.tellSecured(b, b.in.Cursor)
 		}
 	}
-	if m.CaughtUp && !b.caughtUp {
-		b.caughtUp, b.readyAt = true, b.in.Cursor
+	if m.CaughtUp && !b.spare.caughtUp {
+		b.spare.caughtUp, b.readyAt = true, b.in.Cursor
 		h.reportReady(b)
 	}
 	h.finishSeal(b)
@@ -159,14 +159,15 @@ func (h *Holder) load(b *binding, how wire.Haste, now clock.Time) {
 	if b.role != wire.Copying {
 		return
 	}
-	b.pacedLoad = how != wire.AtOnce && (b.cold || b.pacedLoad)
-	b.cold, b.urgent, b.workSince = false, b.urgent || how > wire.InTime, now
+	b.spare.pacedLoad = how != wire.AtOnce && (b.residence.cold() || b.spare.pacedLoad)
+	b.residence.setCold(false)
+	b.urgent, b.workSince = b.urgent || how > wire.InTime, now
 	switch how {
 	case wire.AtOnce:
-		b.caughtUp, b.readyAt, b.awaited = true, b.in.Cursor, true
+		b.spare.caughtUp, b.readyAt, b.spare.awaited = true, b.in.Cursor, true
 		h.reportReady(b)
 	case wire.CatchingUp:
-		b.caughtUp, b.readyAt = false, -1
+		b.spare.caughtUp, b.readyAt = false, -1
 		b.in.CatchUp(&h.coder)
 	case wire.InTime:
 	}

@@ -50,8 +50,8 @@ func (h *Holder) onlyHere(now clock.Time) (parcels []parcel) {
 		}
 	}
 	for _, b := range h.bindings {
-		r := remnant{b, keeping{until: b.retireUntil}}
-		if b.owner != nil && b.flushed && b.hasCursor { // its client may have been cut already
+		r := remnant{b, keeping{until: b.ended.until}}
+		if b.owner != nil && b.flush.done && b.hasCursor { // its client may have been cut already
 			r.until = now + wire.ResultsTime
 		}
 		if b.refills == nil && b.hasResults() && !b.stepping {
@@ -138,7 +138,7 @@ func (h *Holder) depositForRoom(needy *binding, bytes int64, now clock.Time) {
 		h.unflushed = true
 		return true
 	}
-	h.takeRemnants(func(r remnant) bool { return r.finished && moves(&r.keeping, h.parcelOf(r, now)) }, func(b *binding) { h.drop(b, now) })
+	h.takeRemnants(func(r remnant) bool { return r.ended.finished && moves(&r.keeping, h.parcelOf(r, now)) }, func(b *binding) { h.drop(b, now) })
 	for _, t := range h.transcripts.list {
 		if !wanted() {
 			break
@@ -151,7 +151,7 @@ func (h *Holder) depositForRoom(needy *binding, bytes int64, now clock.Time) {
 
 // takeDeposit keeps results that an owner passes on. It has no answer, since the owner keeps them too.
 func (h *Holder) takeDeposit(m *wire.Remnant, payload []byte, now clock.Time) error {
-	known := slices.ContainsFunc(h.resumes.bindings[m.Tag], func(b *binding) bool { return b.remnant && b.id == m.Binding }) ||
+	known := slices.ContainsFunc(h.resumes.bindings[m.Tag], func(b *binding) bool { return b.life.remnant() && b.id == m.Binding }) ||
 		slices.ContainsFunc(h.transcripts.byTag[m.Tag], func(t *transcript) bool { return t.id == m.Binding })
 	if known || !m.AtRest && h.tainted(m.Makers) || !h.makeRoom(unpackedBytes(m, payload), now) && h.storeRoom() < 0 {
 		return nil

@@ -52,7 +52,7 @@ func (h *Holder) takeDetour(b *binding, m *wire.Detour, now clock.Time) {
 func (h *Holder) changeWay(b *binding, source uint64, now clock.Time) {
 	b.detour = detour{source: source, changes: b.detour.changes + 1}
 	for _, reader := range []*binding{b, b.refill} {
-		if reader == nil || reader.dropped {
+		if reader == nil || reader.life.dropped() {
 			continue
 		}
 		if reader.in.Link != nil {

@@ -67,7 +67,7 @@ func leadsBetter(b *binding, length int, than offer) bool {
 func (h *Holder) mayLend(b *binding, runsAt uint64) bool {
 	sound := !h.uncacheable(h.withoutParted(b.makers)) && h.judgement.ledger.Trusts(b.doubts.Below(len(b.keys)*h.chunkPositions), uint32(runsAt))
 	suspect := b.isolation.Level != wire.Trusted || b.isolation.Pinned
-	return sound && !suspect && !b.stateless && !b.unloading && !b.yielding && h.hasLogToShare(b)
+	return sound && !suspect && !b.stateless && b.residence != unloading && !b.yield.begun() && h.hasLogToShare(b)
 }
 
 // hasToFork reports whether a binding's first positions are in the engine, and known to be right.
@@ -92,8 +92,8 @@ func (h *Holder) mayFollow(b, leader *binding, length int, now clock.Time) bool 
 		return false
 	case leader.haste() < b.haste():
 		return false
-	case leader.cold:
-		return !leader.crowded && h.mayLoadUpTo(h.takenBytes()+h.bytesOf(leader, max(leader.expected, leader.computed())))
+	case leader.residence.cold():
+		return leader.residence != crowdedOut && h.mayLoadUpTo(h.takenBytes()+h.bytesOf(leader, max(leader.expected, leader.computed())))
 	case isNew && leader.computed() == 0 && bySeniority(b, leader) < 0: // it may be following this one at another stage
 		return false
 	case isNew && leader.target-leader.computed() > 2*b.prompt: // short prompts go first
@@ -127,7 +127,7 @@ func (h *Holder) follow(b *binding, now clock.Time) (base *binding, waits bool) 
 	case o.leader.forking:
 	case o.leader.hasToFork(o.length):
 		h.orderPrefix(o.leader, o.length)
-	case o.leader.cold:
+	case o.leader.residence.cold():
 		h.load(o.leader, wire.InTime, now)
 	}
 	if o.leader == nil {
@@ -197,7 +197,8 @@ func (h *Holder) likelyShared(m *wire.Bind, now clock.Time) int {
 	if len(h.prefixes.byNext[h.nextKey(keys, 0)]) == 0 {
 		return 0
 	}
-	b := &binding{role: m.Role, tier: m.Tier, prompt: m.Prompt, known: m.Known, urgent: m.Urgent, source: m.Source, workSince: now, generation: m.Generation}
+	b := &binding{role: m.Role, tier: m.Tier, prompt: m.Prompt, known: m.Known}
+	b.urgent, b.source, b.workSince, b.generation = m.Urgent, m.Source, now, m.Generation
 	b.keys, b.born = keys, m.Born
 	return h.findOffer(b, m.Prompt, now).length
 }

@@ -28,7 +28,7 @@ func (h *Holder) Halt(now clock.Time) bool {
 }
 
 // awaitsFlush is also true of a copy until its owner drops it, since the order to take over may be on its way.
-func (b *binding) awaitsFlush() bool { return b.refills == nil && b.owner != nil && !b.flushed }
+func (b *binding) awaitsFlush() bool { return b.refills == nil && b.owner != nil && !b.flush.done }
 
 // keepsHalt reports whether a binding may have a result that a resume would compute again. The owners may be about to restart.
 func (b *binding) keepsHalt(now clock.Time) bool {
@@ -36,15 +36,21 @@ func (b *binding) keepsHalt(now clock.Time) bool {
 	case b.refills != nil:
 		return false
 	case b.owner == nil:
-		return b.role == wire.Current && now < b.retireUntil
+		return b.role == wire.Current && now < b.ended.until
 	}
-	return now < b.haltsUntil
+	return now < b.flush.staysUntil
 }
 
-// takeFlushed goes by the first such message, since the owner sends one for each report.
-func (b *binding) takeFlushed(m *wire.Flushed, now clock.Time) {
-	if m.Linger && !b.flushed {
-		b.haltsUntil = now + lingerTime
+// flush is whether a binding's owner has said that a halt would lose none of its outputs. See wire.Flushed.
+type flush struct {
+	done       bool
+	staysUntil clock.Time // a resume may come for its results so long
+}
+
+// take goes by the first such message, since the owner sends one for each report.
+func (f *flush) take(m *wire.Flushed, now clock.Time) {
+	if m.Linger && !f.done {
+		f.staysUntil = now + lingerTime
 	}
-	b.flushed = true
+	f.done = true
 }

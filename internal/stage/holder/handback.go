@@ -26,8 +26,8 @@ func (h *Holder) handBack(b *binding, now clock.Time) {
 
 // serveOnlyLog does what follows when a current binding has abandoned its state.
 func (h *Holder) serveOnlyLog(b *binding, now clock.Time) {
-	b.yielded = false     // or its owner would wait for a copy of the state
-	if h.verify(b, now) { // a reader may be waiting for outputs that only the store had
+	b.yield = min(b.yield, yieldAsked) // or its owner would wait for a copy of the state
+	if h.verify(b, now) {              // a reader may be waiting for outputs that only the store had
 		h.finishYield(b)
 	}
 }

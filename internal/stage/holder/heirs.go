@@ -53,7 +53,7 @@ func (h *Holder) inheritResults(spare *binding, m *wire.Activate, now clock.Time
 		Known: spare.known, Positions: spare.positions, Expected: spare.expected, Seen: spare.seen, AcceptedAt: spare.acceptedAt, NoteBytes: spare.noteBytes,
 		HasCursor: spare.hasCursor,
 	}
-	if b.remnant {
+	if b.life.remnant() {
 		h.revive(b, terms)
 	}
 	b.seen = spare.seen
@@ -66,7 +66,7 @@ func (h *Holder) inheritResults(spare *binding, m *wire.Activate, now clock.Time
 		return spare
 	}
 	h.detach(b, spare.id, now)
-	b.in, b.source, b.sourceFrom, b.toldSecured, b.detour = spare.in, spare.source, spare.sourceFrom, spare.toldSecured, spare.detour
+	b.in, b.upstream = spare.in, spare.upstream
 	b.presumed, b.indexed, spare.in.Link = spare.presumed, wire.Key{}, nil
 	for _, f := range spare.feeds { // readers may subscribe before the order comes
 		early := *f

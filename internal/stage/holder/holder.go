@@ -225,7 +225,7 @@ func (h *Holder) Stats() Stats {
 	}
 	for _, b := range h.bindings {
 		stats.HeldBytes += h.heldBy(b)
-		if b.offered {
+		if b.turn.offered() {
 			stats.Waiting++
 		}
 	}
@@ -257,7 +257,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Notes:
 		h.with(m.Binding, func(b *binding) { h.takeNotes(b, m) })
 	case *wire.Flushed:
-		h.with(m.Binding, func(b *binding) { b.takeFlushed(m, now) })
+		h.with(m.Binding, func(b *binding) { b.flush.take(m, now) })
 	case *wire.Unsubscribe:
 		h.unsubscribe(s, m.Pair)
 	case *wire.Permit:

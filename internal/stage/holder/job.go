@@ -235,7 +235,7 @@ func (h *Holder) finishSteps(job *Job, now clock.Time) {
 		return
 	}
 	for i, b := range job.bindings {
-		if job.err != nil && (culprit < 0 || culprit == i) && !b.dropped {
+		if job.err != nil && (culprit < 0 || culprit == i) && !b.life.dropped() {
 			h.failStep(b, &job.steps[i], failure, now)
 		}
 		h.finishStep(b, &job.steps[i], job.gathered[i], now)
@@ -250,14 +250,14 @@ func (h *Holder) finishSteps(job *Job, now clock.Time) {
 func (h *Holder) failStep(b *binding, step *model.Step, failure wire.Dropped, now clock.Time) {
 	b.stepping = false
 	owes := b.owner != nil && b.refills == nil && step.Position < b.known && step.Position > b.inherited
-	if h.failState(b, owes, failure, now); !b.dropped {
+	if h.failState(b, owes, failure, now); !b.life.dropped() {
 		h.record(record.Spoiled, b, step.Position, step.Count, 0, now)
 	}
 }
 
 func (h *Holder) finishStep(b *binding, step *model.Step, gathered bool, now clock.Time) {
-	b.stepping, b.queued = false, false
-	if !b.dropped && !b.stateless {
+	b.stepping, b.turn = false, turnIdle
+	if !b.life.dropped() && !b.stateless {
 		if step.Notes != nil {
 			h.keepNotes(b, step.Position, step.Notes)
 		}

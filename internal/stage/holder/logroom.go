@@ -73,7 +73,7 @@ func (h *Holder) retryFullLogs(now clock.Time) {
 		if b.owner != nil && !b.stateless && b.role != wire.Copying && !h.makeLogRoom(b) {
 			return false
 		}
-		b.queued = false
+		b.turn = turnIdle
 		h.schedule(b, now)
 		return true
 	})

@@ -111,7 +111,7 @@ func (b *binding) exportable(f *feed) int {
 
 // copyable is how far a standby may be brought.
 func (h *Holder) copyable(b *binding, f *feed) int {
-	if h.copiesLog || f.catchUp || b.yielding {
+	if h.copiesLog || f.catchUp || b.yield.begun() {
 		return b.exportable(f)
 	}
 	return min(cmp.Or(b.secured(), b.sent()), b.exportable(f))

@@ -60,7 +60,7 @@ func (h *Holder) applyLimit() {
 	for i := 0; m.wanted < m.largest && i < len(h.bindings); i++ {
 		b := h.bindings[i]
 		soon := h.bytesOf(b, min(max(b.computed(), b.target)+2*h.chunkPositions, b.positions))
-		if b.owner != nil && !b.cold && soon > capacityOf(m.wanted) {
+		if b.owner != nil && !b.residence.cold() && soon > capacityOf(m.wanted) {
 			limit = max(limit, min(m.wanted+soon, m.largest))
 		}
 	}
@@ -151,7 +151,7 @@ func (h *Holder) keepsInMemory(bytes int64) bool {
 func (h *Holder) loadedBytes() (bytes int64) {
 	diskless := !h.store.Holds(capacityOf(h.memory.wanted))
 	for i := 0; h.stats.Spares > 0 && i < len(h.bindings); i++ {
-		if b := h.bindings[i]; b.role == wire.Copying && (!b.cold || diskless) && b.owner != nil {
+		if b := h.bindings[i]; b.role == wire.Copying && (!b.residence.cold() || diskless) && b.owner != nil {
 			bytes += h.bytesOf(b, max(b.expected, b.room))
 		}
 	}
@@ -162,7 +162,7 @@ func (h *Holder) loadedBytes() (bytes int64) {
 func (h *Holder) loadTime() time.Duration {
 	positions := 0
 	for i := 0; h.stats.Spares > 0 && i < len(h.bindings); i++ {
-		if b := h.bindings[i]; b.role == wire.Copying && !b.cold && b.owner != nil && !b.shelved {
+		if b := h.bindings[i]; b.role == wire.Copying && !b.residence.cold() && b.owner != nil && b.turn != turnShelved {
 			positions += b.inStore()
 		}
 	}
@@ -330,7 +330,7 @@ func (h *Holder) hasRoomForCopy(b *binding, from, end int, now clock.Time) bool 
 		}
 	}
 	unusedBuffers := max(h.buffers()/2-h.store.Memory(), 0)
-	passesThrough := !b.cold || h.diskWorks(now)
+	passesThrough := !b.residence.cold() || h.diskWorks(now)
 	return h.makeRoomFor(b, max(bytes-unusedBuffers, 0), now) || passesThrough && h.storeRoom()+h.loadingBytes() >= bytes
 }
 
@@ -391,7 +391,7 @@ func (h *Holder) shedRetired(bytes int64, upTo wire.Tier, now clock.Time) {
 		if b.tier > upTo {
 			continue
 		}
-		if h.free() < bytes && !b.handedOff {
+		if h.free() < bytes && !b.ended.handedOff {
 			h.shedOnceSaved(b, now)
 		}
 	}
@@ -399,7 +399,7 @@ func (h *Holder) shedRetired(bytes int64, upTo wire.Tier, now clock.Time) {
 
 // isExpendable reports whether a binding is a standby that may be dropped. One that was preempted first gets the time for its save.
 func (b *binding) isExpendable(now clock.Time) bool {
-	return b.role != wire.Current && !b.dropped && now >= b.service.saveUntil
+	return b.role != wire.Current && !b.life.dropped() && now >= b.service.saveUntil
 }
 
 // standbyBytes is the most that dropStandbys could free.
@@ -437,17 +437,17 @@ func (h *Holder) awaitMemory(b *binding, now clock.Time) {
 	case b.role == wire.Current:
 		h.memory.waiting, h.memory.retry = append(h.memory.waiting, b), true
 	case b.role == wire.Copying && !b.urgent && b.log.Len() == 0 && b.fetched == 0:
-		b.cold, b.crowded, b.queued = true, true, false
+		b.residence, b.turn = crowdedOut, turnIdle
 		h.reportReady(b)
 	case !b.urgent && b.sealing == nil && h.mayUnload(b, now):
 		if h.memory.unloading == nil {
 			h.startUnloading(b, now)
 		}
-		b.shelved, h.memory.spares = true, append(h.memory.spares, b)
+		b.turn, h.memory.spares = turnShelved, append(h.memory.spares, b)
 	case b.role == wire.Copying && !b.urgent, b.sealing != nil: // one that owes a seal would hold up a handover for ever
 		h.giveUp(b, wire.Full, now)
 	default: // it displaces no running generation until it is current
 		h.unloadForHeir(now)
-		b.shelved, h.memory.spares = true, append(h.memory.spares, b)
+		b.turn, h.memory.spares = turnShelved, append(h.memory.spares, b)
 	}
 }

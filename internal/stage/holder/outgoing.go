@@ -180,7 +180,7 @@ func (h *Holder) tendExports(now clock.Time) {
 	o := &h.outgoing
 	for i := 0; i < len(o.exports); {
 		t, end := o.exports[i].transfer, o.exports[i].paidTo
-		if t.from.yielding {
+		if t.from.yield.begun() {
 			end = t.start + t.count
 		}
 		h.sendUpTo(&t, end, now)

@@ -81,7 +81,7 @@ func (h *Holder) permit(o *owner, m *wire.Permit, now clock.Time) {
 	parked := o.parked
 	o.parked = nil
 	for _, b := range parked {
-		b.queued = false
+		b.turn = turnIdle
 		h.schedule(b, now)
 	}
 }

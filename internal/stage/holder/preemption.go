@@ -94,8 +94,8 @@ func (h *Holder) claimFirst(b *binding, now clock.Time) {
 }
 
 func (h *Holder) joinLine(b *binding, now clock.Time) {
-	if !b.queued {
-		b.queued, b.queuedAt = true, now
+	if b.turn == turnIdle {
+		b.turn, b.queuedAt = turnBusy, now
 		h.awaitMemory(b, now)
 	}
 }
@@ -108,7 +108,7 @@ func (h *Holder) unclaimed(b *binding) int64 {
 func (h *Holder) stopWaiting(b *binding, now clock.Time) {
 	h.memory.waiting = slices.DeleteFunc(h.memory.waiting, func(other *binding) bool { return other == b })
 	h.tellOfRoom(b, true)
-	b.queued = false
+	b.turn = turnIdle
 	h.schedule(b, now)
 }
 
@@ -158,8 +158,8 @@ func (h *Holder) makeWay(b *binding, bytes int64, now clock.Time) bool {
 // reofferRebuilds is for work that the scheduler put last before memory ran short. Returning streams would pass it for ever.
 func (h *Holder) reofferRebuilds(now clock.Time) {
 	for _, b := range h.bindings {
-		if b.offered && now-b.queuedAt > stalledAfter && h.workOf(b) == Rebuild {
-			b.putOff = true
+		if b.turn.offered() && now-b.queuedAt > stalledAfter && h.workOf(b) == Rebuild {
+			b.turn.putOff()
 			h.reschedule(b, now)
 		}
 	}
@@ -202,9 +202,9 @@ func (h *Holder) failsToLeave(b *binding, now clock.Time) bool {
 // pinsDropped reports whether the job's end will free memory.
 func (j *Job) pinsDropped() bool {
 	for i := range j.transfers { // in place, since Run may be writing their errors
-		if j.transfers[i].binding().dropped {
+		if j.transfers[i].binding().life.dropped() {
 			return true
 		}
 	}
-	return slices.ContainsFunc(j.bindings, func(b *binding) bool { return b.dropped })
+	return slices.ContainsFunc(j.bindings, func(b *binding) bool { return b.life.dropped() })
 }

@@ -144,7 +144,7 @@ func (h *Holder) countRunning(prefix *binding, change int) {
 func (h *Holder) endPrefix(p *binding) {
 	h.delist(p)
 	h.prefixes.all = slices.DeleteFunc(h.prefixes.all, func(other *binding) bool { return other == p })
-	p.dropped = true
+	p.life = lifeDropped
 	p.pins++
 	h.unpin(p)
 }
@@ -161,7 +161,7 @@ type fork struct {
 // A prefix claims only what its users are spared. Otherwise a generation that fits alone might not fit on one.
 // Its checksums and fields are among what the process may take beyond its limit: see isWorthSharing.
 func (h *Holder) orderPrefix(from *binding, length int) {
-	p := &binding{prompt: length, sampling: h.samplingOfPrefix(from), sharing: sharing{isPrefix: true, keys: from.keys[:length/h.chunkPositions]}}
+	p := &binding{prompt: length, request: request{sampling: h.samplingOfPrefix(from)}, sharing: sharing{isPrefix: true, keys: from.keys[:length/h.chunkPositions]}}
 	p.log, p.inputs.queue = h.logPool.NewArray(), h.inputPool.NewArray()
 	from.forking = true
 	from.pins++
@@ -185,7 +185,7 @@ func (h *Holder) isWorthSharing(from *binding, length int) bool {
 func (h *Holder) addForks(job *Job) {
 	for i := range h.prefixes.ordered {
 		f := &h.prefixes.ordered[i]
-		if f.source == f.from.state && !f.from.dropped {
+		if f.source == f.from.state && !f.from.life.dropped() {
 			job.forks = append(job.forks, *f)
 		} else {
 			h.endFork(f)
@@ -216,7 +216,7 @@ func (h *Holder) finishFork(f *fork) {
 		h.delist(from) // so its followers go on without it
 		return
 	}
-	if from.dropped || from.state != f.source || from.room < p.prompt || !h.hasLogToShare(from) {
+	if from.life.dropped() || from.state != f.source || from.room < p.prompt || !h.hasLogToShare(from) {
 		return
 	}
 	p.makers, p.doubts = from.makers, from.doubts.Below(p.prompt)
@@ -294,14 +294,14 @@ func (h *Holder) importBase(b *binding) {
 }
 
 func (h *Holder) finishImportOfBase(b *binding, now clock.Time) {
-	if b.queued = false; b.dropped || b.stateless {
+	if b.turn = turnIdle; b.life.dropped() || b.stateless {
 		return
 	}
 	length := b.baseLength()
 	h.shareLog(b, b.base, length)
 	b.fetched = length / h.chunkPositions
 	b.reimport.startAfter(b.fetched, length)
-	b.pacedLoad = b.pacedLoad && b.loading()
+	b.spare.pacedLoad = b.spare.pacedLoad && b.loading()
 	h.settleSpent(b)
 	h.extended(b, length, false, now)
 }

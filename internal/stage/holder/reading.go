@@ -47,7 +47,7 @@ func (h *Holder) window(b *binding) int {
 		// Its source exports for about a quarter of a call at a time. A holder of standbys alone has made no call yet.
 		exports := max(h.costs.Run.Of(0), h.config.WarmUpCall) / ByteTime
 		room := h.buffers()
-		if !b.caughtUp {
+		if !b.spare.caughtUp {
 			room = h.ExportRoom()
 		}
 		bytes := max(4*h.config.Window, min(int(exports), int(room)))
@@ -106,7 +106,7 @@ func (b *binding) onlyRebuilds() bool { return b.role == wire.Rebuilding || b.re
 func (h *Holder) creditFor(b *binding) int {
 	credit := b.log.Len() + h.window(b)
 	switch {
-	case b.cold, b.role == wire.Copying && b.log.Len() < b.workFrom: // a copy does not wait for a stored start to be loaded
+	case b.residence.cold(), b.role == wire.Copying && b.log.Len() < b.workFrom: // a copy does not wait for a stored start to be loaded
 		credit = b.in.Cursor + h.window(b)
 	case b.room == 0:
 		credit = b.in.Cursor + 1 // inputs take memory too

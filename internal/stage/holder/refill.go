@@ -104,7 +104,7 @@ func (b *binding) copiesPrincipal() bool { return b.refills != nil && b.loading(
 
 // copyPrincipal adds some of that state to the job. If it is gone, the next Tick ends the refill.
 func (h *Holder) copyPrincipal(r *binding, most int) {
-	if r.refills.stateless || r.refills.dropped {
+	if r.refills.stateless || r.refills.life.dropped() {
 		h.unflushed = true
 		return
 	}
@@ -146,7 +146,7 @@ func (h *Holder) endRefill(b *binding, now clock.Time) {
 // sendRefilled sends a reader the forgotten outputs that have been recomputed and checked.
 func (h *Holder) sendRefilled(b *binding, f *feed) (congested bool) {
 	r := b.refill
-	if r == nil || r.dropped || f.Next() < r.log.First() {
+	if r == nil || r.life.dropped() || f.Next() < r.log.First() {
 		return false
 	}
 	congested = f.PumpWith(&r.log, h.sumsToSend(r), b.refilled)

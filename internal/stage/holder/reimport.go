@@ -130,7 +130,7 @@ func (h *Holder) importAgain(b *binding, now clock.Time) bool {
 		}
 	}
 	copy(b.stored, r.spent)
-	b.reimport, b.fetched, b.loadFrom, b.queued = reimport{failedAt: b.loadFrom}, 0, 0, false
+	b.reimport, b.fetched, b.loadFrom, b.turn = reimport{failedAt: b.loadFrom}, 0, 0, turnIdle
 	h.closeState(b)
 	b.log.Free()
 	b.logSums = newSums(0)
@@ -141,6 +141,6 @@ func (h *Holder) importAgain(b *binding, now clock.Time) bool {
 // onlyImported reports whether nothing but the import that is ending has used a live binding's state or its log.
 func (b *binding) onlyImported() bool {
 	used := b.released > 0 || b.pins > 1 || b.refill != nil
-	leaving := b.saving != nil || b.unloading || b.stateless
+	leaving := b.saving != nil || b.residence == unloading || b.stateless
 	return b.owner != nil && !used && !leaving
 }

@@ -20,7 +20,7 @@ func (h *Holder) offerRemnants(now clock.Time) {
 	}
 	for i := range all.finished {
 		r := &all.finished[i]
-		if r.finished && !h.offer(&r.keeping, func() (*wire.Remnant, []byte) { return h.packRemnant(*r, now) }, now) {
+		if r.ended.finished && !h.offer(&r.keeping, func() (*wire.Remnant, []byte) { return h.packRemnant(*r, now) }, now) {
 			return
 		}
 	}
@@ -59,7 +59,7 @@ func (h *Holder) firstOwed(b *binding) int {
 	switch {
 	case h.isLast():
 		return 0
-	case b.owner != nil && b.flushed:
+	case b.owner != nil && b.flush.done:
 		return b.log.Len()
 	}
 	return max(min(b.delivered, b.log.Len()), b.log.First())
@@ -76,7 +76,7 @@ func (h *Holder) packRemnant(r remnant, now clock.Time) (*wire.Remnant, []byte) 
 	return &wire.Remnant{
 		Stage: h.config.Stage, Binding: b.id, Generation: b.generation, Earlier: b.earlier, AcceptedAt: b.acceptedAt,
 		Tag: b.tag, Prompt: b.prompt, Seen: b.seen, Length: length, First: first, InNotes: b.inNotes, Makers: b.makers,
-		At: now, For: max(r.until-now, 0), TokensFrom: b.tokensFrom, NoteBytes: b.noteBytes, Cut: b.cut, Replaced: b.replaced || b.service.saved.left,
+		At: now, For: max(r.until-now, 0), TokensFrom: b.tokensFrom, NoteBytes: b.noteBytes, Cut: b.ended.cut, Replaced: b.ended.replaced || b.service.saved.left,
 	}, b.appendNotesFrom(payload, b.tokensFrom, length)
 }
 
@@ -136,8 +136,8 @@ func (h *Holder) unpackRemnant(m *wire.Remnant, payload []byte, now clock.Time) 
 	}
 	b := h.newBinding(&wire.Bind{Tag: m.Tag, Prompt: m.Prompt, Known: m.Length, Positions: m.Length, NoteBytes: m.NoteBytes})
 	b.id, b.generation, b.earlier, b.acceptedAt, b.seen, b.makers = m.Binding, m.Generation, m.Earlier, m.AcceptedAt, m.Seen, m.Makers
-	b.in.Cursor, b.delivered, b.finished, b.retireUntil = m.Length, m.First, true, now+m.For
-	b.cut, b.replaced, b.tokensFrom = m.Cut, m.Replaced, m.TokensFrom
+	b.in.Cursor, b.delivered, b.ended.finished, b.ended.until = m.Length, m.First, true, now+m.For
+	b.ended.cut, b.ended.replaced, b.tokensFrom = m.Cut, m.Replaced, m.TokensFrom
 	b.inSums.decode(payload[:sumBytes])
 	b.logSums.decode(payload[sumBytes : 2*sumBytes])
 	b.log.Skip(m.First)
@@ -175,6 +175,6 @@ func (h *Holder) awaitsResume(now clock.Time) bool {
 	all := &h.remnants
 	stays := func(k *keeping, cut bool) bool { return k.recent(now) || all.mayGetHeir(now) || cut && !h.halting }
 	return len(all.cut) > 0 ||
-		slices.ContainsFunc(all.finished, func(r remnant) bool { return (!r.handedOn || !r.finished) && stays(&r.keeping, r.cut) }) ||
+		slices.ContainsFunc(all.finished, func(r remnant) bool { return (!r.handedOn || !r.ended.finished) && stays(&r.keeping, r.ended.cut) }) ||
 		slices.ContainsFunc(h.transcripts.list, func(t *transcript) bool { return !t.forgotten() && !t.handedOn && stays(&t.keeping, t.cut) })
 }

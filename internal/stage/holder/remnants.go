@@ -59,10 +59,10 @@ func (k *keeping) recent(now clock.Time) bool { return now < k.since+lingerTime 
 // stopWaiting counts the streams as finished that no resume has come for in lingerTime.
 func (r *remnants) stopWaiting(now clock.Time) {
 	for ; len(r.cut) > 0 && !r.cut[0].recent(now); r.cut = r.cut[1:] {
-		r.cut[0].finished, r.finished = true, append(r.finished, r.cut[0])
+		r.cut[0].ended.finished, r.finished = true, append(r.finished, r.cut[0])
 	}
 	for _, old := range r.finished { // a search has found it, and its resume has gone elsewhere
-		old.finished = old.finished || now >= old.workSince+lingerTime
+		old.ended.finished = old.ended.finished || now >= old.workSince+lingerTime
 	}
 }
 
@@ -97,13 +97,13 @@ func (h *Holder) committedResults() int64 {
 
 // shed frees a retired binding's state, and the rest too unless a resume may come for it.
 func (h *Holder) shed(b *binding, now clock.Time) {
-	if b.dropped || b.remnant {
+	if b.life.dropped() || b.life.remnant() {
 		return
 	}
 	if b.outrunsHeir() { // until now a resume could have had it as a standby
-		b.role, b.replaced, b.delivered = wire.Current, true, max(b.delivered, b.ran.delivered)
+		b.role, b.ended.replaced, b.delivered = wire.Current, true, max(b.delivered, b.ran.delivered)
 	}
-	if now >= b.retireUntil || !b.hasResults() {
+	if now >= b.ended.until || !b.hasResults() {
 		h.drop(b, now)
 		return
 	}
@@ -125,12 +125,12 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 	h.countResults(b, b.claimed)
 	h.unlist(b)
 	r := &h.remnants
-	b.remnant = true
+	b.life = lifeRemnant
 	list := &r.cut
-	if b.finished {
+	if b.ended.finished {
 		list = &r.finished
 	}
-	*list = append(*list, remnant{b, keeping{since: b.retireUntil - wire.ResultsTime, until: b.retireUntil}})
+	*list = append(*list, remnant{b, keeping{since: b.ended.until - wire.ResultsTime, until: b.ended.until}})
 }
 
 // ran is how far a binding had computed when it handed over, and how far its outputs had surely been delivered.
@@ -138,7 +138,7 @@ type ran struct{ length, delivered int }
 
 // outrunsHeir reports whether a binding is a copy that ran the steps itself, and whose heir has sent it no later result.
 func (b *binding) outrunsHeir() bool {
-	return b.role == wire.Copying && b.hasCursor && !b.atRest && b.ran.length > 0 && b.computed() <= b.ran.length
+	return b.role == wire.Copying && b.hasCursor && !b.ended.atRest && b.ran.length > 0 && b.computed() <= b.ran.length
 }
 
 // dropButResults ends a binding, and keeps the results that its heir may lack.
@@ -155,7 +155,7 @@ func (h *Holder) dropButResults(b *binding, now clock.Time) {
 
 // hasResults reports whether a retired binding has any that a resume could use, or is computing its first.
 func (b *binding) hasResults() bool {
-	if b.role != wire.Current || b.atRest || b.isSpentVictim(b.prompt+b.seen.Length) {
+	if b.role != wire.Current || b.ended.atRest || b.isSpentVictim(b.prompt+b.seen.Length) {
 		return false
 	}
 	return (b.log.Len() > 0 || b.stepping) && !b.loading()
@@ -176,7 +176,7 @@ func (h *Holder) takeRemnants(matches func(remnant) bool, take func(*binding)) {
 }
 
 func (h *Holder) relist(b *binding) {
-	b.remnant, b.index, h.bindings = false, len(h.bindings), append(h.bindings, b)
+	b.life, b.index, h.bindings = lifeWhole, len(h.bindings), append(h.bindings, b)
 }
 
 // revive is for a remnant that a resume takes over. A refill needs its request, and one that was handed on came without it.

@@ -20,7 +20,7 @@ func TestKeptResultsHoldNoMoreThanIsCounted(t *testing.T) {
 	b.inSums.extend(inputs, activationBytes)
 	b.log.Append(make([]byte, h.outBytes), 1)
 	b.inputs.done(1)
-	b.retireUntil = wire.ResultsTime
+	b.ended.until = wire.ResultsTime
 
 	h.shed(b, time.Second)
 	held := int64(b.inputs.queue.Len()-b.inputs.queue.First()) * activationBytes

@@ -27,7 +27,7 @@ func (h *Holder) earlierSelf(m *wire.Bind) *binding {
 		return b
 	case m.Role != wire.Copying || b.stateless:
 		return nil
-	case b.received() > b.computed() && (!b.yielded || b.stepping): // it may yet run a step, which a standby must not
+	case b.received() > b.computed() && (!b.yield.done() || b.stepping): // it may yet run a step, which a standby must not
 		return nil
 	case m.Source.Binding == 0 || b.computed() <= max(m.Known-1, m.Limit): // one that is ahead would protect no better
 		return b
@@ -45,11 +45,11 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 		// The launch that a Bind names may never have come here, so any of the same stream will do.
 		own := m.Role == wire.Current && b.acceptedAt == m.AcceptedAt
 		earlier := b.generation != m.Generation && (m.Newest || own || b.continues(m.Earlier))
-		demoted := m.Earlier == m.Generation && b.generation == m.Generation && b.yielded && !b.stateless
+		demoted := m.Earlier == m.Generation && b.generation == m.Generation && b.yield.done() && !b.stateless
 		if !earlier && !demoted || b.refills != nil || !h.canGive(b, m) {
 			return
 		}
-		if b.isSpentVictim(b.knownTo(m)) || b.replaced && m.Role == wire.Copying {
+		if b.isSpentVictim(b.knownTo(m)) || b.ended.replaced && m.Role == wire.Copying {
 			return
 		}
 		if best == nil || cmp.Or(b.spares(m)-best.spares(m), cmp.Compare(best.rank(), b.rank()), b.begun()-best.begun()) > 0 {
@@ -75,7 +75,7 @@ func (b *binding) knownTo(m *wire.Bind) int { return max(m.Known, b.prompt+m.See
 
 // rank is a binding's role as a source of results. One that was replaced is no better than a copy of its heir.
 func (b *binding) rank() wire.Role {
-	if b.replaced {
+	if b.ended.replaced {
 		return wire.Copying
 	}
 	return b.role
@@ -123,9 +123,9 @@ func (h *Holder) answer(o *owner, m *wire.Question, now clock.Time) wire.Answer 
 				h.cutOff(other, now)
 			}
 		}
-		b.handedOff = b.handedOff || b.role == wire.Copying // its client had only hung up
+		b.ended.handedOff = b.ended.handedOff || b.role == wire.Copying // its client had only hung up
 		// A drain must not hand it on and leave, since the resume may come here.
-		if b.finished = false; b.remnant {
+		if b.ended.finished = false; b.life.remnant() {
 			b.workSince = now
 		}
 	}
@@ -174,7 +174,9 @@ func (h *Holder) takeOver(b *binding, m *wire.Bind, firstToken int, named bool, 
 	}
 	b.in.Cursor = min(b.in.Cursor, b.known-1) // a standby vouches for no more than it has compared
 	b.presumed = b.in.Cursor > b.prompt
-	b.cold = b.cold && b.log.Len() == 0 && b.fetched == 0
+	if b.log.Len() > 0 || b.fetched > 0 {
+		b.residence.setCold(false)
+	}
 	b.inherited = b.computed()
 	h.settleSpent(b)
 	h.noteInherited(b, wire.Reused{Earlier: named}, now)
@@ -197,20 +199,6 @@ func (b *binding) dropInputs() {
 	b.inputs.clear()
 	b.inSums.truncate(length)
 	b.in.Cursor = min(b.in.Cursor, length)
-}
-
-// received is the number of inputs that the binding has had, in any generation.
-func (b *binding) received() int { return len(b.inSums.at) - 1 }
-
-// computed is the number of positions that the binding has, in the engine or in the store.
-func (b *binding) computed() int { return max(b.log.Len(), b.loadTo) }
-
-// begun also counts a call in flight, as one position.
-func (b *binding) begun() int {
-	if b.stepping {
-		return b.computed() + 1
-	}
-	return b.computed()
 }
 
 // replaying reports whether the binding has outputs whose inputs have yet to come again.

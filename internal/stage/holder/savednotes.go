@@ -75,7 +75,7 @@ func (h *Holder) countSavedNotes() {
 		switch {
 		case h.store.Named(c.Key()) != c:
 			delete(h.savedNotes.byChunk, c)
-		case saved.keeper == nil || saved.keeper.dropped:
+		case saved.keeper == nil || saved.keeper.life.dropped():
 			saved.keeper = nil
 			h.savedNotes.bytes += saved.bytes
 		}

@@ -41,14 +41,14 @@ func (h *Holder) startSave(b *binding, most int, now clock.Time) {
 	spills, fits := h.store.Spills(now), h.storeRoom() >= bytes
 	unwritten := h.store.Unwritten()
 	s.heldUp = spills && unwritten > 0 && (!fits || unwritten+bytes > h.buffers()/2)
-	freesMemory := b.unloading || spills && b.isSavedVictim()
+	freesMemory := b.residence == unloading || spills && b.isSavedVictim()
 	switch {
-	case s.heldUp && b.owner != nil && !b.unloading && h.store.Behind(now): // nothing else would end its borrower's wait
+	case s.heldUp && b.owner != nil && b.residence != unloading && h.store.Behind(now): // nothing else would end its borrower's wait
 		h.stopSaving(b, now)
 	case s.heldUp:
 		h.store.Flush(now)
 		h.cache.heldUp, h.unflushed = append(h.cache.heldUp, b), true
-	case b.unloading && !spills:
+	case b.residence == unloading && !spills:
 		h.store.RestDisk(now) // or the room that this frees would start the same save again
 		h.stopUnloading(b, now)
 	case !freesMemory && (!fits || !spills && h.free() < bytes):
@@ -83,7 +83,7 @@ func (h *Holder) finishSave(t *transfer, now clock.Time) {
 		count := min(size-offset, t.start+t.count-s.next)
 		h.copyPositions(c.Bytes, offset, t.bytes, s.next-t.start, count)
 		s.next += count
-		if offset+count == size || s.next == s.end && !b.unloading { // see joinTail
+		if offset+count == size || s.next == s.end && b.residence != unloading { // see joinTail
 			c.InSumBefore, c.InSum = b.inSums.at[s.next-offset-count], b.inSums.at[s.next]
 			h.store.Filled(c, now)
 		}
@@ -94,7 +94,7 @@ func (h *Holder) finishSave(t *transfer, now clock.Time) {
 	switch {
 	case s.next < s.end:
 		h.offerSave(b)
-	case b.unloading:
+	case b.residence == unloading:
 		h.store.Flush(now)
 		h.memory.retry = true
 	default:

@@ -96,7 +96,7 @@ func (b *binding) View() View {
 	return View{
 		Role: b.role, Cursor: b.in.Cursor, Length: b.log.Len(), Prompt: b.prompt, Known: b.known, Resume: b.resume, Target: b.target,
 		WorkFrom: b.workFrom, LoadTo: max(b.loadTo, b.wanted), WorkSince: b.workSince, QueuedAt: b.queuedAt,
-		Urgent: b.urgent, PacedLoad: b.pacedLoad, PutOff: b.putOff, SteppedAt: b.steppedAt,
+		Urgent: b.urgent, PacedLoad: b.spare.pacedLoad, PutOff: b.turn == turnPutOff, SteppedAt: b.steppedAt,
 	}
 }
 
@@ -132,7 +132,7 @@ func (h *Holder) EachBehind(visit func(*Binding)) (uncopied int) {
 func (b *binding) AheadOfStandby() (positions int, sentAt clock.Time) {
 	ahead := b.released - b.copied
 	behind := func(f *feed) bool { return f.copying && ahead > b.copyLag(f) }
-	if b.owner == nil || b.role != wire.Current || b.known > b.prompt || b.yielding || !slices.ContainsFunc(b.feeds, behind) {
+	if b.owner == nil || b.role != wire.Current || b.known > b.prompt || b.yield.begun() || !slices.ContainsFunc(b.feeds, behind) {
 		return 0, 0
 	}
 	return ahead, b.copiedAt
@@ -176,7 +176,7 @@ func (e Export) View() ExportView {
 	}
 	return ExportView{
 		Link: f.Link, Behind: b.exportable(f) - f.Next(), Lag: b.copyLag(f), PromptLeft: b.known - b.released,
-		Awaited: b.yielding, CatchUp: f.catchUp, CaughtUp: f.caughtUp, Second: f.Next() < b.copied,
+		Awaited: b.yield.begun(), CatchUp: f.catchUp, CaughtUp: f.caughtUp, Second: f.Next() < b.copied,
 		LacksPrompt: f.Next() < b.prompt && b.log.Len() >= b.prompt,
 	}
 }
@@ -207,9 +207,9 @@ func (h *Holder) EachCopy(s *link.Session, behind int, visit func(Export)) {
 func (h *Holder) workOf(b *binding) Work {
 	position := b.log.Len()
 	switch {
-	case b.owner == nil || b.cold || b.unloading:
+	case b.owner == nil || b.residence.cold() || b.residence == unloading:
 		return NoWork
-	case b.stateless || b.yielding && (b.yielded || !h.owes(b)):
+	case b.stateless || b.yield == yieldDone || b.yield == yieldAsked && !h.owes(b):
 		return NoWork
 	case b.loading():
 		return Import
@@ -227,23 +227,23 @@ func (h *Holder) workOf(b *binding) Work {
 	return Prompt
 }
 
-func (b *binding) loading() bool { return b.loadFrom < b.loadTo }
-
 // schedule offers a binding to the scheduler if it has work.
 func (h *Holder) schedule(b *binding, now clock.Time) {
-	if b.queued {
+	if b.turn != turnIdle {
 		return
 	}
 	if work := h.workOf(b); work != NoWork {
-		b.queued, b.offered, b.queuedAt = true, true, now
-		b.putOff = h.scheduler.Queue(b, work, now)
+		b.turn, b.queuedAt = turnOffered, now
+		if h.scheduler.Queue(b, work, now) {
+			b.turn.putOff()
+		}
 	}
 }
 
 // reschedule is schedule for a binding that may have become more urgent.
 func (h *Holder) reschedule(b *binding, now clock.Time) {
-	if b.putOff || b.shelved {
-		b.queued, b.offered, b.putOff, b.shelved = false, false, false, false
+	if b.turn == turnPutOff || b.turn == turnShelved {
+		b.turn = turnIdle
 	}
 	h.schedule(b, now)
 }

@@ -117,7 +117,7 @@ func (h *Holder) useOf(b *binding, waited time.Duration, now clock.Time) use {
 		return stalled
 	case h.isServed(b, waited, now):
 		return served
-	case !b.stepping && !b.offered && now-b.idleSince() >= heldAfter:
+	case !b.stepping && !b.turn.offered() && now-b.idleSince() >= heldAfter:
 		return held
 	}
 	return starting
@@ -145,7 +145,7 @@ func (h *Holder) isStalled(b *binding, now clock.Time) bool {
 	switch {
 	case b.toldNoRoom, b.returnsInVain(now):
 		return idle > patience
-	case b.queued:
+	case b.turn != turnIdle:
 		return false
 	case b.returns(): // it is in line at another stage
 		return idle > stalledAfter

@@ -80,7 +80,7 @@ func (h *Holder) adoptEarly(b *binding, now clock.Time) {
 		return f.Pair().Source == b.id
 	})
 	for _, f := range readers {
-		if !b.dropped {
+		if !b.life.dropped() {
 			h.addFeed(b, f, now)
 		}
 	}
@@ -158,11 +158,11 @@ func (h *Holder) release(b *binding) {
 		length--
 	}
 	length = min(length, b.in.Cursor)
-	if length <= b.released && !b.yielding {
+	if length <= b.released && !b.yield.begun() {
 		return
 	}
 	unsent := length - b.released
-	morePrompt := length < b.known-1 && b.log.Len() < b.computable() && !b.yielding
+	morePrompt := length < b.known-1 && b.log.Len() < b.computable() && !b.yield.begun()
 	if morePrompt && h.costs.Run.Of(unsent) < promptChunkTime && unsent*h.outBytes < bulkWindows*h.config.Window/2 {
 		return
 	}

@@ -75,7 +75,7 @@ func (h *Holder) decide(b *binding, now clock.Time) {
 	}
 	b.workFrom = b.in.Cursor
 	h.list(b)
-	if unclaimed && !b.cold {
+	if unclaimed && !b.residence.cold() {
 		h.claimFirst(b, now)
 	}
 	h.connect(b, now)
@@ -187,7 +187,7 @@ func (h *Holder) storeCopy(b *binding, from int, payload []byte, now clock.Time)
 			b.stored[number] = h.store.Promise(nil)
 			h.store.Allocate(b.stored[number])
 			b.fetched = min(b.fetched, number)
-			if !b.cold && int64((number-b.fetched)*h.chunkPositions*h.copyBytes) <= max(h.storeRoom(), 0) { // the earlier chunks come back too
+			if !b.residence.cold() && int64((number-b.fetched)*h.chunkPositions*h.copyBytes) <= max(h.storeRoom(), 0) { // the earlier chunks come back too
 				h.fetchUpTo(b, number+1)
 			}
 		}
@@ -261,14 +261,14 @@ func (h *Holder) hurrySave(c *store.Chunk) {
 
 func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
 	b := t.to
-	b.queued = false
-	if b.dropped {
+	b.turn = turnIdle
+	if b.life.dropped() {
 		return
 	}
 	for i := range t.count {
 		b.inSums.at[t.start+1+i] = binary.LittleEndian.Uint32(parts.inSums[i*wire.SumBytes:])
 	}
-	b.pacedLoad = b.pacedLoad && b.loading()
+	b.spare.pacedLoad = b.spare.pacedLoad && b.loading()
 	if h.copiesLog {
 		b.log.Append(parts.log, t.count)
 		h.sumOutputs(b, parts.log)
@@ -287,7 +287,7 @@ func (h *Holder) storeChanged(now clock.Time) {
 	waiting := h.fetching
 	h.fetching, h.memory.retry = nil, true
 	for _, b := range waiting {
-		b.queued = false
+		b.turn = turnIdle
 		h.schedule(b, now)
 	}
 	h.retrySaves()
@@ -302,7 +302,7 @@ func (h *Holder) giveUpOnSlowReads(now clock.Time) {
 	var onDisk, inEngine time.Duration
 	for _, b := range h.bindings {
 		onDisk += h.readTime(b)
-		if b.owner != nil && !b.cold {
+		if b.owner != nil && !b.residence.cold() {
 			inEngine += h.costs.Bulk * time.Duration(max(b.target-b.computed(), 0))
 		}
 	}
@@ -312,19 +312,19 @@ func (h *Holder) giveUpOnSlowReads(now clock.Time) {
 		hung := h.store.Slow(now) && now-b.queuedAt > min(inEngine+recompute, readPatience)
 		awaited := b.role != wire.Copying || b.urgent
 		slower := awaited && recompute > 0 && 2*read > recompute && onDisk > max(inEngine+recompute+store.SlowRead, readPatience)
-		if !b.dropped && (hung || slower) {
+		if !b.life.dropped() && (hung || slower) {
 			onDisk, inEngine = onDisk-read, inEngine+recompute
 			h.recomputedBy = now + inEngine
 			h.store.Shun(now) // or its heir would read the same chunks
 			h.giveUp(b, wire.Unreadable, now)
 		}
 	}
-	h.fetching = slices.DeleteFunc(h.fetching, func(b *binding) bool { return b.dropped || b.stateless })
+	h.fetching = slices.DeleteFunc(h.fetching, func(b *binding) bool { return b.life.dropped() || b.stateless })
 }
 
 // readTime is the disk's time for what a binding is loading.
 func (h *Holder) readTime(b *binding) time.Duration {
-	if b.owner == nil || b.room == 0 || b.cold || b.copiesPrincipal() {
+	if b.owner == nil || b.room == 0 || b.residence.cold() || b.copiesPrincipal() {
 		return 0
 	}
 	return h.store.ChunkTime() * time.Duration(b.inStore()) / time.Duration(h.chunkPositions)

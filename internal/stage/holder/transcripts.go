@@ -39,7 +39,7 @@ func (h *Holder) leaveTranscript(b *binding, written *wire.Transcript, now clock
 	if written == nil || len(written.Tokens) == 0 && written.Ending == wire.Unended {
 		return
 	}
-	t := &transcript{Transcript: *written, keeping: keeping{since: now, until: now + wire.ResultsTime}, tag: b.tag, id: b.id, cut: b.cut}
+	t := &transcript{Transcript: *written, keeping: keeping{since: now, until: now + wire.ResultsTime}, tag: b.tag, id: b.id, cut: b.ended.cut}
 	h.addNotes(&t.Transcript, b)
 	h.keepTranscript(t)
 }

@@ -78,7 +78,7 @@ func (h *Holder) addTransfer(t transfer) []byte {
 // isWatched reports whether a transfer is announced. An owner knows of the copies that it has asked for, and must be told of the others.
 func (t *transfer) isWatched() bool {
 	b := t.binding()
-	return b.unloading || t.from != nil && t.feed == nil && b.owner != nil || b.suspectIn(t.start)
+	return b.residence == unloading || t.from != nil && t.feed == nil && b.owner != nil || b.suspectIn(t.start)
 }
 
 // Watched reports whether the export will need the engine alone. See side.go.
@@ -114,7 +114,7 @@ func (t *transfer) run(engine model.Engine, stateBytes int) error {
 // failState gives up a binding's state. That has not spoilt the results of its earlier steps, so it still delivers any that are owed.
 func (h *Holder) failState(b *binding, owes bool, failure wire.Dropped, now clock.Time) {
 	switch {
-	case !owes || b.dropped || b.role != wire.Current || b.log.Len() <= b.resume:
+	case !owes || b.life.dropped() || b.role != wire.Current || b.log.Len() <= b.resume:
 		h.giveUpWith(b, failure, now)
 	case b.stateless: // by another export of this job
 	case b.owner == nil:
@@ -123,7 +123,7 @@ func (h *Holder) failState(b *binding, owes bool, failure wire.Dropped, now cloc
 		failure.Binding, failure.Yields = b.id, true
 		h.coder.Send(b.owner.link, &failure)
 		h.abandonState(b, now)
-		b.yielding = true
+		b.yield.ask()
 		h.serveOnlyLog(b, now)
 	}
 }
@@ -164,7 +164,7 @@ func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 	}
 	h.outgoing.takeBack(t)
 	h.unpin(t.binding())
-	if b := t.binding(); b.replaced || now >= b.workSince+lingerTime { // if it has ended, nobody wants its state
+	if b := t.binding(); b.ended.replaced || now >= b.workSince+lingerTime { // if it has ended, nobody wants its state
 		h.finishRetiring(b, now)
 	}
 }

@@ -17,7 +17,7 @@ import (
 const promptPatience = 10 * time.Second
 
 // hasTaker reports whether a binding has an owner, or a resume is coming for it.
-func (b *binding) hasTaker() bool { return b.owner != nil || b.handedOff && !b.dropped }
+func (b *binding) hasTaker() bool { return b.owner != nil || b.ended.handedOff && !b.life.dropped() }
 
 // mayUnload reports whether a binding is a standby with memory to give, and the disk would take its state.
 func (h *Holder) mayUnload(b *binding, now clock.Time) bool {
@@ -62,13 +62,13 @@ func (h *Holder) unloadForHeir(now clock.Time) {
 func (h *Holder) startUnloading(b *binding, now clock.Time) {
 	h.stopSaving(b, now)
 	h.releaseSpent(b)
-	b.unloading, h.memory.unloading, h.memory.unloadingSince, h.memory.retry = true, b, now, true
+	b.residence, h.memory.unloading, h.memory.unloadingSince, h.memory.retry = unloading, b, now, true
 }
 
 // stopUnloading lets a standby keep the state that it has in the engine.
 func (h *Holder) stopUnloading(b *binding, now clock.Time) {
-	if b.unloading {
-		b.unloading, h.memory.unloading, h.memory.retry = false, nil, true
+	if b.residence == unloading {
+		b.residence, h.memory.unloading, h.memory.retry = inEngine, nil, true
 		h.stopSaving(b, now)
 		h.schedule(b, now)
 	}
@@ -84,7 +84,7 @@ func (h *Holder) advanceUnloading(now clock.Time) {
 	b := h.memory.unloading
 	switch {
 	case b == nil:
-	case b.dropped:
+	case b.life.dropped():
 		h.memory.unloading = nil
 	case b.saving != nil && b.saving.heldUp && now-h.memory.unloadingSince > max(store.SlowRead, h.costs.Bulk*time.Duration(b.log.Len())):
 		h.store.RestDisk(now)
@@ -120,8 +120,10 @@ func (h *Holder) finishUnloading(b *binding, now clock.Time) {
 	}
 	b.stored = append(saved, b.stored[min(len(saved), len(b.stored)):]...)
 	b.fetched, b.loadFrom, b.loadTo = 0, 0, b.computed()
-	b.saving, b.unloading, b.cold, h.memory.unloading = nil, false, !b.urgent, nil
-	b.crowded = b.cold
+	b.saving, b.residence, h.memory.unloading = nil, crowdedOut, nil
+	if b.urgent {
+		b.residence = inEngine
+	}
 	b.log.Free()
 	b.logSums = newSums(0)
 	h.freeState(b)
@@ -162,14 +164,14 @@ func (h *Holder) reload(now clock.Time) {
 	var taken int64
 	for i := 0; h.stats.Spares > 0 && i < len(h.bindings); i++ {
 		b := h.bindings[i]
-		if !b.crowded || !b.cold || b.owner == nil {
+		if b.residence != crowdedOut || b.owner == nil {
 			continue
 		}
 		if taken == 0 {
 			taken = h.takenBytes()
 		}
 		if bytes := h.bytesOf(b, max(b.expected, b.computed())); h.mayLoadUpTo(taken + bytes) {
-			taken, b.crowded = taken+bytes, false
+			taken += bytes
 			h.load(b, wire.InTime, now)
 		}
 	}

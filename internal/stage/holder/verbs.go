@@ -90,8 +90,8 @@ func (h *Holder) Grant(s *link.Session, now clock.Time) (bytes int) {
 
 // Requeue hands an offer back, so that the binding is offered again with the work that it has now.
 func (h *Holder) Requeue(b *Binding) {
-	if job := h.filling(); job.open && b.offered {
-		b.queued, b.offered, b.putOff = false, false, false
+	if job := h.filling(); job.open && b.turn.offered() {
+		b.turn = turnIdle
 		h.schedule(b, job.startedAt)
 	}
 }
@@ -109,11 +109,11 @@ func (h *Holder) ReportSoon(now clock.Time) {
 // offered again while it is in a job, or while it waits for something.
 func (h *Holder) take(b *binding, work Work) bool {
 	job := h.filling()
-	if !job.open || !b.offered || work != h.workOf(b) {
+	if !job.open || !b.turn.offered() || work != h.workOf(b) {
 		h.Requeue(b)
 		return false
 	}
-	b.offered, b.putOff = false, false
+	b.turn = turnBusy
 	if b.needs() > b.room && !h.claim(b, b.needs(), job.startedAt) {
 		h.awaitMemory(b, job.startedAt)
 		return false

@@ -81,7 +81,7 @@ func (h *Holder) shedOnceSaved(b *binding, now clock.Time) {
 // saveForResume is saveVictim for a stream that has been cut, and whose memory is wanted before its resume has come.
 // It has no owner to name the chunks, so every stage makes the same names.
 func (h *Holder) saveForResume(b *binding, now clock.Time) {
-	waits := b.cut && b.role == wire.Current && !b.dropped && !b.stateless && !b.finished
+	waits := b.ended.cut && b.role == wire.Current && !b.life.dropped() && !b.stateless && !b.ended.finished
 	if !waits || b.isBatch() || b.isSavedVictim() || b.pins > 0 || !h.savesVictim(b, now) {
 		return
 	}
@@ -135,5 +135,5 @@ func (b *binding) isSavedVictim() bool { return b.service.saveUntil != 0 }
 // isSpentVictim reports whether a binding was preempted or replaced, and a resume with a history of some length needs none of its results.
 // The generation's next launch or its heir has the state, and is the one to take over.
 func (b *binding) isSpentVictim(known int) bool {
-	return (b.service.saved.left || b.replaced) && b.computed() < known
+	return (b.service.saved.left || b.ended.replaced) && b.computed() < known
 }

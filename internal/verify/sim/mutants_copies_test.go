@@ -8,7 +8,7 @@ var copiesMutants = []policyMutant{
 		{"gateway/steer/events.go", "s.protectTurns(l, m, now)", ""},
 	}},
 	{"a halt waits for copies", "TestAStandbyWhoseDrainTimesOutWaitsForAnOrderToTakeOver", []patch{
-		{"stage/holder/halt.go", "b.owner != nil && !b.flushed", "b.owner != nil && !b.flushed && b.role == wire.Current"},
+		{"stage/holder/halt.go", "b.owner != nil && !b.flush.done", "b.owner != nil && !b.flush.done && b.role == wire.Current"},
 	}},
 	{"a resume is no prompt", "TestAResumeThatLeavesASlowHolderIsNotRebuilt", []patch{
 		{"gateway/steer/moves.go", "sooner := inPrompt(p.g)", "sooner := p.g.Fresh()"},

@@ -68,10 +68,10 @@ var memoryMutants = []policyMutant{
 		{"stage/holder/cache.go", "wire.Copying || m.Preempted", "wire.Copying"},
 	}},
 	{"a wait goes on at an heir", "TestAnHeirWithNoRoomKeepsItsStateAndItsPlace", []patch{
-		{"stage/holder/binding.go", "b.service.waitedBefore = m.Waited", ""},
+		{"stage/holder/bind.go", "b.service.waitedBefore = m.Waited", ""},
 	}},
 	{"in line at every stage", "TestOverfilledFleetsKeepThePromise", []patch{
-		{"stage/holder/preemption.go", "if !b.queued {", "if false {"},
+		{"stage/holder/preemption.go", "if b.turn == turnIdle {", "if false {"},
 	}},
 	{"no step until all stages are back", "TestGenerationsThatDoNotFitKeepThePromise", []patch{
 		{"gateway/owner/preemption.go", "if g.in.Cursor >= g.left.passed {", "if true {"},

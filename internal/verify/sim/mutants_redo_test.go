@@ -6,7 +6,7 @@ var redoMutants = []policyMutant{
 		{"gateway/owner/halt.go", " && b.generation.in.Cursor >= b.final", ""},
 	}},
 	{"a halt's wait for a resume", "TestAHaltStaysForResultsThatAreTooLargeToLeave", []patch{
-		{"stage/holder/halt.go", "return now < b.haltsUntil", "return false"},
+		{"stage/holder/halt.go", "return now < b.flush.staysUntil", "return false"},
 	}},
 	{"deposits for the next holder", "TestResultsOutliveTheOnlyReplica", []patch{
 		{"gateway/owner/halt.go", "o.passDeposits(p, now)", ""},

@@ -47,7 +47,7 @@ var mutants = []struct {
 		{"stage/holder/permit.go", "return now < p.until", "return true"},
 	}},
 	{"one offer", audit.StepOnce, []patch{
-		{"stage/holder/verbs.go", "!b.offered || work", "work"},
+		{"stage/holder/verbs.go", "!b.turn.offered() || work", "work"},
 	}},
 	{"kind of work", audit.StepOnce, []patch{
 		{"stage/holder/verbs.go", " || work != h.workOf(b)", ""},
@@ -56,13 +56,13 @@ var mutants = []struct {
 		{"stage/holder/verbs.go", "work <= Import || ", ""},
 	}},
 	{"phase", audit.StepOnce, []patch{
-		{"stage/holder/scheduler.go", "b.yielding && (b.yielded || !h.owes(b))", "false"},
+		{"stage/holder/scheduler.go", "b.yield == yieldDone || b.yield == yieldAsked && !h.owes(b)", "false"},
 	}},
 	{"end of a rebuild", audit.StepOnce, []patch{
 		{"stage/holder/verbs.go", "most = min(most, max(b.resume, b.limit)-position)", ""},
 	}},
 	{"open job", wrongToken, []patch{
-		{"stage/holder/verbs.go", "!job.open || !b.offered", "!b.offered"},
+		{"stage/holder/verbs.go", "!job.open || !b.turn.offered()", "!b.turn.offered()"},
 	}},
 	{"open job for an export", wrongToken, []patch{
 		{"stage/holder/verbs.go", "case !job.open:", ""},
@@ -87,7 +87,7 @@ var mutants = []struct {
 	{"route at the owner", "refused a message", []patch{launchAnyRoute}},
 	{"route at both ends", wrongToken, []patch{
 		launchAnyRoute,
-		{"stage/holder/binding.go", "m.Stage != h.config.Stage || ", ""},
+		{"stage/holder/bind.go", "m.Stage != h.config.Stage || ", ""},
 		{"stage/holder/serving.go", "m.SourceStage() != h.config.Stage", "false"},
 		{"gateway/owner/owner.go", "m.SourceStage() >= 0", "false"},
 	}},
@@ -101,10 +101,10 @@ var mutants = []struct {
 		{"stage/holder/owners.go", "if o.raise(term) {", "if false {"},
 	}},
 	{"checksum", audit.SameTokens, []patch{
-		{"stage/holder/binding.go", "b.logSums.at[mark.Length] != mark.Sum", "false"},
+		{"stage/holder/verify.go", "b.logSums.at[mark.Length] != mark.Sum", "false"},
 	}},
 	{"checksum of an inexact model's tokens", "follows from another history", []patch{
-		{"stage/holder/binding.go", "h.config.Spec.Inexact && h.isLast()", "h.config.Spec.Inexact"},
+		{"stage/holder/verify.go", "h.config.Spec.Inexact && h.isLast()", "h.config.Spec.Inexact"},
 		{"stage/holder/reuse.go", "if sum != b.inSums.at[length] {", "if false {"},
 	}},
 	{"hand-back", audit.StepOnce, []patch{

@@ -41,7 +41,7 @@ type tally struct {
 	steps, redone, failovers, fenced, n int
 	replayed, replaying                 int // tokens, and the seeds that had any
 	worstWait                           time.Duration
-	digest                              uint64 // of all records, so that a refactoring can show that it has changed no run
+	digest                              uint64              // of all records, so that a refactoring can show that it has changed no run
 	failures                            map[string][]uint64 // by symptom
 	earliest                            *Result
 	reached                             [situationCount]int
