@@ -200,11 +200,14 @@ func (s *Server) start(c *completion, r *http.Request, account *account, usedRes
 	case c.mayLoseDetails(r):
 		return errOldProxy
 	}
-	if err := s.gateway.CheckCursor(c.Request); err != nil {
-		return err
+	// Generate checks the cursor too, which hashes the whole request. Only a parser costs more than that.
+	if c.parses() {
+		if err := s.gateway.CheckCursor(c.Request); err != nil {
+			return err
+		}
 	}
 	if err := c.readSeen(); err != nil {
-		return err
+		return cmp.Or(s.gateway.CheckCursor(c.Request), err)
 	}
 	if err := s.reserveMemory(c, account); err != nil {
 		return err

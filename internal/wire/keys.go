@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
+	"unsafe"
 
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/model"
@@ -57,10 +58,29 @@ type Key [2]uint64
 
 // Next returns the key that follows when some bytes are added.
 func (k Key) Next(more []byte) Key {
-	text := make([]byte, 0, 16+maxChunkPositions*model.TokenBytes)
-	text = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(text, k[0]), k[1])
-	sum := sha256.Sum256(append(text, more...))
+	var start [16]byte
+	binary.LittleEndian.PutUint64(start[:], k[0])
+	binary.LittleEndian.PutUint64(start[8:], k[1])
+	return KeyOf(start[:], more)
+}
+
+// KeyOf returns the hash of some bytes that come in two parts.
+func KeyOf(head, tail []byte) Key {
+	var sum [sha256.Size]byte
+	hash := sha256.New()
+	hash.Write(head)
+	hash.Write(tail)
+	hash.Sum(sum[:0])
 	return Key{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
+}
+
+// BytesOf returns tokens as logs and hashes have them, lowest byte first. The result may be the tokens' own memory.
+func BytesOf(tokens []model.Token) []byte {
+	if binary.NativeEndian.Uint16([]byte{1, 0}) == 1 {
+		return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(tokens))), len(tokens)*model.TokenBytes)
+	}
+	bytes, _ := binary.Append(nil, binary.LittleEndian, tokens) // it fails only for other types
+	return bytes
 }
 
 // Hint is enough of a key to route by. A wrong guess costs only a recomputation.

@@ -4,7 +4,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash"
@@ -108,12 +107,7 @@ func ModelOf(spec model.Spec) string {
 }
 
 func tagOf(r *Request, fingerprint string) wire.Tag {
-	bytes := fmt.Appendf(make([]byte, 0, 192+4*len(r.Prompt)), "%s %q %v\n", fingerprint, r.Tenant, r.Sampling)
-	for _, token := range r.Prompt {
-		bytes = binary.LittleEndian.AppendUint32(bytes, token)
-	}
-	sum := sha256.Sum256(bytes)
-	return wire.Tag{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
+	return wire.Tag(wire.KeyOf(fmt.Appendf(nil, "%s %q %v\n", fingerprint, r.Tenant, r.Sampling), wire.BytesOf(r.Prompt)))
 }
 
 // Issued reports whether the cluster recently gave a cursor to a client.

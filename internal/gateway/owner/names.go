@@ -1,8 +1,8 @@
 package owner
 
 import (
-	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
@@ -21,14 +21,8 @@ type Names struct {
 // NameRequest fills in a request's names. It takes time in proportion to the prompt, and needs no lock.
 // ownSeed means that the client chose the seed, and so may choose it again.
 func NameRequest(r *Request, spec model.Spec, ownSeed bool) {
-	tokens := make([]byte, 0, (len(r.Prompt)+len(r.Seen))*model.TokenBytes)
-	for _, part := range [][]model.Token{r.Prompt, r.Seen} {
-		for _, token := range part {
-			tokens = binary.LittleEndian.AppendUint32(tokens, token)
-		}
-	}
 	client := wire.Key{}.Next(fmt.Appendf(nil, "client %q", r.Client))
-	r.Names = Names{Request: client.Next(tokens[:len(r.Prompt)*model.TokenBytes]), shared: (spec.StateIgnoresSampling || ownSeed) && !spec.NoExport}
+	r.Names = Names{Request: client.Next(wire.BytesOf(r.Prompt)), shared: (spec.StateIgnoresSampling || ownSeed) && !spec.NoExport}
 	if r.Sampling.Fields != "" {
 		r.Names.Request = r.Names.Request.Next([]byte(r.Sampling.Fields))
 	}
@@ -36,7 +30,10 @@ func NameRequest(r *Request, spec model.Spec, ownSeed bool) {
 	if !spec.StateIgnoresSampling {
 		r.Names.root = client.Next(fmt.Appendf(nil, "sampling %v", r.Sampling))
 	}
-	r.Names.extend(tokens, wire.ChunkPositions(spec))
+	size := wire.ChunkPositions(spec)
+	whole := len(r.Prompt) / size * size
+	r.Names.extend(wire.BytesOf(r.Prompt[:whole]), size)
+	r.Names.extend(wire.BytesOf(slices.Concat(r.Prompt[whole:], r.Seen)), size)
 }
 
 // extend names the whole chunks in some tokens, which follow the chunks that have a name.

@@ -253,7 +253,7 @@ func (s *Gateway) protect(p *place) {
 	case p.spare() == nil:
 		s.addFirstCopy(p)
 	case p.current.Peer().Copies() < maxMoves && !p.justMoved():
-		s.startStandby(p, s.betterPlace(p))
+		s.startStandby(p)
 	}
 	if len(p.copies()) == 1 && s.tooLongToRebuild(p) && s.wantsStandby(p.g, p.holder) {
 		s.addSecondCopy(p)
@@ -284,17 +284,18 @@ func (s *Gateway) addFirstCopy(p *place) {
 		// Its holder is about to say how much the standby may take from the store.
 	case p.justMoved():
 	default:
-		s.startStandby(p, s.betterPlace(p))
+		s.startStandby(p)
 	}
 }
 
 // startStandby starts a copy that no stream waits for, if there is a holder. The kernel shares cores equally, so
 // rebuilds get them first only if no copy starts beside them. What the five-second promise needs still goes.
-func (s *Gateway) startStandby(p *place, to *health.Holder) {
-	if to == nil {
+func (s *Gateway) startStandby(p *place) {
+	mayWait := movable(p.g, p.holder) && !p.g.Held()
+	if mayWait && s.recovering() { // choosing a place costs the lock far more than the rest of a visit
 		return
 	}
-	if !s.recovering() && !s.fleet.CopySlowsRebuilds(p.holder, to, p.now) || !movable(p.g, p.holder) || p.g.Held() {
+	if to := s.betterPlace(p); to != nil && !(mayWait && s.fleet.CopySlowsRebuilds(p.holder, to, p.now)) {
 		s.startCopy(p, to, owner.Spare{Stored: !s.fleet.KeepsLoaded(p.holder, to, s.ownLength(p, to)) && !s.onlyIfLoaded(p)})
 	}
 }

@@ -131,8 +131,10 @@ func (c *Chronicle) Excuse(names []string) {
 func (c *Chronicle) excuseIfSucceeded(lost Tenant, failedAt time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for name := range c.newcomers {
-		c.excuseFor(name, lost, failedAt)
+	for name, arrivedAt := range c.newcomers {
+		if lost.Role != roster.Stage || arrivedAt.After(failedAt) { // a lost zone's stages come by the hundred
+			c.excuseFor(name, lost, failedAt)
+		}
 	}
 }
 
