@@ -98,7 +98,7 @@ func serveShared(b *testing.B, node baton.Node, m *fake.Model) (sessions []*mux.
 		}
 		server := NewServer(Config{Gateway: gateway, Tokenizer: m, Logger: node.Logger})
 		server.mayParse = func(*account) bool { return true }
-		go server.Serve(listener)
+		go func() { _ = server.Serve(listener) }() // a failure shows in the requests
 		b.Cleanup(func() {
 			gateway.Close()
 			_ = server.Shutdown(ctx)

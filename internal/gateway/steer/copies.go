@@ -295,7 +295,7 @@ func (s *Gateway) startStandby(p *place) {
 	if mayWait && s.recovering() { // choosing a place costs the lock far more than the rest of a visit
 		return
 	}
-	if to := s.betterPlace(p); to != nil && !(mayWait && s.fleet.CopySlowsRebuilds(p.holder, to, p.now)) {
+	if to := s.betterPlace(p); to != nil && (!mayWait || !s.fleet.CopySlowsRebuilds(p.holder, to, p.now)) {
 		s.startCopy(p, to, owner.Spare{Stored: !s.fleet.KeepsLoaded(p.holder, to, s.ownLength(p, to)) && !s.onlyIfLoaded(p)})
 	}
 }
