@@ -26,6 +26,9 @@ type maker struct {
 	id    uint32
 	from  int
 	stage int // or 0, if only a cursor has named it
+	// heir is set if the holder first came in as that replacement, when its reader already had consumed positions.
+	heir     *Binding
+	consumed int
 }
 
 // AllMakers returns the holders on which the tokens before a cursor may rest.
@@ -141,7 +144,7 @@ func (o *Owner) addMakersAt(g *Generation, stage, from int, ids ...uint32) (adde
 	}
 	for _, id := range ids {
 		if !slices.ContainsFunc(g.makers, func(m maker) bool { return m.id == id }) {
-			g.makers, added = append(g.makers, maker{id, from, stage}), true
+			g.makers, added = append(g.makers, maker{id: id, from: from, stage: stage}), true
 		}
 	}
 	g.tainted = g.tainted || o.anyConvicted(ids...)
@@ -200,15 +203,29 @@ func (o *Owner) TakeReusedMakers() (stages map[uint32]int) {
 
 func (o *Owner) takeDivergence(b *Binding, m *wire.Dropped) {
 	o.config.Policy.Diverged(b)
-	b.notePassedOn(m.Positions.To)
+	b.notePassedOn(m.Positions.To, m.Positions.To)
 }
 
-// notePassedOn takes how many positions others may have from a binding that has ended. With none,
-// a conviction of its holder spares the stream.
-func (b *Binding) notePassedOn(positions int) {
-	if g := b.generation; b.role == wire.Current && positions == 0 {
-		g.makers = slices.DeleteFunc(g.makers, func(m maker) bool { return m == maker{b.peer.Maker(), g.Length(), b.stage} })
+// noteHeir is for a replacement that is about to become current.
+func (o *Owner) noteHeir(b *Binding, consumed int) {
+	g := b.generation
+	if !b.makers.HasAny(b.peer.Maker()) && o.addMakersAt(g, b.stage, g.Length(), b.peer.Maker()) {
+		m := &g.makers[len(g.makers)-1]
+		m.heir, m.consumed = b, consumed
 	}
+}
+
+// notePassedOn takes how many positions others may have from a binding that has ended, and how many of those as copies
+// of its state. A conviction of its holder spares the stream if there are none, or if it only repeated checksummed outputs.
+func (b *Binding) notePassedOn(positions, copied int) {
+	if b.role != wire.Current {
+		return
+	}
+	g := b.generation
+	g.makers = slices.DeleteFunc(g.makers, func(m maker) bool {
+		unused := positions == 0 && copied == 0 || m.heir == b && positions <= m.consumed && (copied == 0 || !b.exported)
+		return unused && m.id == b.peer.Maker() && m.from == g.Length() && m.stage == b.stage
+	})
 }
 
 // makersBeside returns the generation's makers that are not among some holders.

@@ -109,8 +109,9 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	}
 	g.stopSeeking(stage)
 	slot.survived = max(slot.survived, slot.mostCopied())
-	old.notePassedOn(max(order.Resume, slot.mostCopied()))
+	old.notePassedOn(order.Resume, slot.mostCopied())
 	b.stopCopying()
+	o.noteHeir(b, order.Consumed.Length)
 	o.startRunning(b, now)
 	order.Binding, order.Source, order.Isolation = b.id, g.upstream(stage), o.config.Policy.Isolation(g, stage)
 	order.Earlier, order.Waited = g.earlier.Generation, g.waitedToReturn(now)

@@ -255,6 +255,34 @@ func TestAStreamOutlivesAnHeirThatComputesWrongly(t *testing.T) {
 	s.finish()
 }
 
+// The heir is frozen when it is chosen, and is given up before anyone has read from it.
+func TestAStreamOutlivesTheConvictionOfAnHeirThatGaveItNothing(t *testing.T) {
+	t.Parallel()
+	for stage := range 2 {
+		s := newChecked(t, 3)
+		c := s.request(100, 1500)
+		s.awaitTokens(c, 5)
+		first, wakes := s.at(c, stage), map[*process]func(){}
+		for _, p := range s.stagesWhere(func(p *process) bool { return p.info.Stage == stage && p != first }) {
+			wakes[p] = s.freeze(p, betweenTurns, false)
+		}
+		s.kill(first)
+		s.await("an heir", func() bool { return s.at(c, stage) != first })
+		bad := s.at(c, stage)
+		for p, wake := range wakes {
+			if p != bad {
+				wake()
+			}
+		}
+		s.awaitTokens(c, 5)
+		wakes[bad]()
+		s.spoil(bad, 1)
+		s.awaitConviction(bad)
+		s.expect(!c.done, "measured: stage %d: the stream ended with %v", stage, c.err)
+		s.finish()
+	}
+}
+
 // movedOff returns a stream that has wrong tokens from a holder, and has gone on from a copy of its state.
 func (s *script) movedOff(tokens int) (*client, *process) {
 	c := s.request(100, tokens)

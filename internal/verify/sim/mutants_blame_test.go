@@ -145,6 +145,9 @@ var checksMutants = []policyMutant{
 	{"so does the winner", "TestTheWinnerOfATieIsCheckedBeforeTheLoserIsConvicted", []patch{
 		{"gateway/steer/standings.go", "peer.conduct.checkedAt < c.refutedAt", "false"},
 	}},
+	{"an heir that gave nothing is no maker", "TestAStreamOutlivesTheConvictionOfAnHeirThatGaveItNothing", []patch{
+		{"gateway/owner/makers.go", "m.heir == b &&", "false &&"},
+	}},
 	{"a wrong writer's pages are erased", "TestAWrongWritersPagesKeepNoSoundMachineOutOnceItHasLost", []patch{
 		{"book/book.go", "old != 0 && after.Outnumbers(old)", "old != 0 && false"},
 	}},
