@@ -150,8 +150,14 @@ func (w *world) mayBeWrong() bool {
 	})
 }
 
-// servedWrongly reports whether a stream may have to fail for the flaw of a machine that was in its route.
+// servedWrongly reports whether a stream may have to fail for the flaw of a machine that was in its route,
+// or in that of the request whose cached prefix it began with.
 func (w *world) servedWrongly(c *client) bool {
+	lent := func(other *client) bool { return c.found > 0 && other.couldLend(c, c.found) && w.passedFlaw(other) }
+	return w.passedFlaw(c) || slices.ContainsFunc(w.clients, lent)
+}
+
+func (w *world) passedFlaw(c *client) bool {
 	return slices.ContainsFunc(w.processes, func(p *process) bool {
 		return p.flaw() != nil && slices.ContainsFunc(c.generations, func(id uint64) bool { return p.guilt.bound[id] })
 	})
