@@ -261,17 +261,22 @@ func TestAPreemptedResumeReturnsToTheResultThatItsHolderKept(t *testing.T) {
 	c := s.ofTier(wire.Batch, 300, 20)
 	first := s.at(c, 0)
 	other := s.ofTier(wire.Batch, 300, 100)
-	s.expect(s.at(other, 0) != first, "both streams have one holder")
-	s.hangUpInAStep(c)
+	peer := s.at(other, 0)
+	s.expect(peer != first, "both streams have one holder")
+	s.next(record.Stepped, 0)
+	cut := c.stream
+	c.stream = nil
+	cut.gateway.turn(func(now clock.Time) { cut.gateway.owner.Cancel(cut.generation, owner.ErrHandedOff, now) }) // which leaves no transcript
 	s.runFor(50 * time.Millisecond)
 	c.connect()
 	s.next(record.Reused, 0)
-	heal := s.block(s.at(other, 0), s.gateway()) // so that the search goes on, and the result stays
+	heal := s.block(peer, s.gateway()) // so that the search goes on, and the result stays
 	s.gateway().turn(func(clock.Time) { s.gateway().owner.Revoke(s.peerOf(first), "it stopped answering") })
 	s.next(record.Lost, 0)
 	heal()
 	s.await("the preemption", func() bool { return c.done || c.stream.generation.PreemptedAt().Holders != nil })
 	s.expect(!c.done, "it was never preempted")
+	peer.drain()
 	redone := s.finish().RedoneSteps
 	s.expect(redone == 0, "measured: %d steps were redone", redone)
 }
