@@ -29,10 +29,15 @@ func post(t *testing.T, url, body string) int {
 // burst sends requests all at once, as a client that never retries would, and expects every one to complete.
 func burst(t *testing.T, url string, count int) {
 	t.Helper()
+	burstOf(t, url, count, "")
+}
+
+func burstOf(t *testing.T, url string, count int, text string) {
+	t.Helper()
 	var all sync.WaitGroup
 	for i := range count {
 		all.Go(func() {
-			if code := post(t, url, fmt.Sprintf(`{"model": "fake", "prompt": "burst %d", "max_tokens": 10}`, i)); code != http.StatusOK {
+			if code := post(t, url, fmt.Sprintf(`{"model": "fake", "prompt": "burst %d%s", "max_tokens": 10}`, i, text)); code != http.StatusOK {
 				t.Errorf("request %d to %s got %d", i, url, code)
 			}
 		})
@@ -52,6 +57,17 @@ func TestABurstWaitsForRoomAndIsServed(t *testing.T) {
 		!strings.Contains(metrics, "\nbaton_gateway_refused_total{reason=\"overloaded\"} 0\n") {
 		t.Errorf("want some requests queued, and none refused:\n%s", metrics)
 	}
+}
+
+// Each prompt takes 0.4 s of sleep. So together they take longer than admission's usual limit and the default wait.
+func TestASmallBurstOnASlowFleetIsServedByDefault(t *testing.T) {
+	begin(t)
+	f := newFleet(t)
+	slow := []string{"--stages=1", "--work=1", "--state-bytes=32", "--call-cost=100ms"}
+	f.node("stage", append(slow, "--stage=0")...)
+	_, gateway := f.node("gateway", slices.Concat(slow, calm)...)
+	awaitReady(t, gateway.URL)
+	burstOf(t, gateway.URL, 16, strings.Repeat("x", 8000))
 }
 
 // The stages' costs are sleeps, so they are the same on any host. Twelve processes give the same counts if those are measured a quarter off.

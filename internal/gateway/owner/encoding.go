@@ -7,7 +7,7 @@ import (
 
 // This file lets a request pass from one gateway to another.
 
-// Fields writes or reads a request, all but Patient and MayQueue, since each gateway has its own time to wait, and Cell, which keeps it from passing.
+// Fields writes or reads a request, all but Patient, MayQueue and Queued, since each gateway has its own time to wait, and Cell, which keeps it from passing.
 func (r *Request) Fields(c *codec.Codec) {
 	codec.List(c, &r.Prompt, (*codec.Codec).Uint32)
 	codec.List(c, &r.Seen, (*codec.Codec).Uint32)

@@ -64,6 +64,8 @@ type Request struct {
 	Patient bool
 	// MayQueue means that the caller will wait for room and offer it again, so a refusal for load does not count as one.
 	MayQueue bool
+	// Queued means that it has been waiting, and so would rather have a late first token than a refusal.
+	Queued bool
 	// Client says who asks. Clients never share state, and under overload they share the cluster by Weight.
 	Client string
 	Weight float64

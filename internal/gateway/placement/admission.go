@@ -20,6 +20,9 @@ const (
 	// A long prompt may also wait longPatience times its own time, since two or three of them are no overload.
 	// It loses that in an overload, where a longer queue would only add delay.
 	longPatience = 2
+	// On a small or slow fleet, wire.MaxWait is only a few prompts, and so few are no overload either. One that has
+	// been queued may wait for burstPrompts like itself, up to a third of the time after which a generation fails.
+	burstPrompts, maxBurstWait = 32, 10 * time.Second
 	// spareMemory is the share of memory that an overload may not fill. It is for modest clients,
 	// and so that a long prompt fits as often as a short one.
 	spareMemory = 0.1
@@ -108,6 +111,19 @@ func (r *Request) patience(own time.Duration) time.Duration {
 	return times(longPatience*own, 1-r.blame())
 }
 
+// burstWait is how long a queued prompt may wait for all the others at a holder. It loses that in an overload,
+// also in another gateway's, or the gateway that refuses least would take all the room.
+func (r *Request) burstWait(h *Holder, positions int) time.Duration {
+	blame := r.blame()
+	switch {
+	case !r.Queued:
+		return 0
+	case h.Report.Standing > 0:
+		blame = 1 - r.Leeway
+	}
+	return times(min(burstPrompts*timeFor(h, positions), maxBurstWait), 1-blame)
+}
+
 // spare is the share of memory that a request must leave to other clients.
 func (r *Request) spare() float64 {
 	if r.Contested {
@@ -139,7 +155,11 @@ func chargePrompts(h *Holder, size int, work time.Duration) {
 func (f *Fleet) excessWait(h *Holder, request *Request, positions int, now clock.Time) time.Duration {
 	r, own := &h.Report, timeFor(h, positions)
 	standing := times(drained(h, r.Standing, now), 1-request.Leeway)
-	wait := max(drained(h, r.Waits[0], now)+standingWeight*standing, f.unmeasuredWait(h, Live(h), positions))
+	guess := f.unmeasuredWait(h, Live(h), positions)
+	if max(drained(h, r.Backlog, now), guess) < request.burstWait(h, positions) {
+		return 0
+	}
+	wait := max(drained(h, r.Waits[0], now)+standingWeight*standing, guess)
 	if size := wire.PromptSize(own); size > 0 {
 		// In an overload short prompts use all the spare time, so this one waits for the whole backlog.
 		ahead := max(r.Waits[size], times(r.Backlog, request.blame()))

@@ -32,6 +32,12 @@ func TestPromptsAreAdmittedByTheirWait(t *testing.T) {
 	}{
 		{name: "a burst", own: short, shortWait: 2000 * ms},
 		{name: "too large a burst", own: short, shortWait: 4100 * ms, retryAfter: 2000 * ms},
+		{name: "a queued prompt behind a few slow ones", own: 500 * ms, shortWait: 8000 * ms, request: placement.Request{Queued: true}},
+		{name: "one that has not been queued", own: 500 * ms, shortWait: 8000 * ms, retryAfter: 5900 * ms},
+		{name: "a queued prompt behind many quick ones", own: short, shortWait: 4100 * ms, request: placement.Request{Queued: true}, retryAfter: 2000 * ms},
+		{name: "a queued prompt that might stall", own: 500 * ms, shortWait: 11000 * ms, request: placement.Request{Queued: true}, retryAfter: 8900 * ms},
+		{name: "a queued prompt in an overload", own: 500 * ms, shortWait: 8000 * ms, request: placement.Request{Queued: true, Overload: 1}, retryAfter: 5900 * ms},
+		{name: "or in another gateway's", own: 500 * ms, shortWait: 8000 * ms, standing: 50 * ms, request: placement.Request{Queued: true}, retryAfter: 6000 * ms},
 		{name: "a short queue that stands", own: short, shortWait: 600 * ms, standing: 600 * ms},
 		{name: "an overload", own: short, shortWait: 800 * ms, standing: 700 * ms, retryAfter: 100 * ms},
 		{name: "a long prompt in an overload", own: long, shortWait: 800 * ms, standing: 700 * ms, retryAfter: 100 * ms},

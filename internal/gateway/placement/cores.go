@@ -124,7 +124,8 @@ func (f *Fleet) waitForCores(h *Holder, positions int, now clock.Time) (wait tim
 // coresAdmit returns the limit that a prompt would pass on a holder's cores, or nil.
 func (f *Fleet) coresAdmit(h *Holder, request *Request, positions int, now clock.Time) *limit {
 	wait, guessed := f.waitForCores(h, positions, now)
-	if excess := wait - request.patience(f.likelyTime(h, positions)) - stretched(wire.MaxWait, request.Leeway); excess > 0 {
+	allowed := max(stretched(wire.MaxWait, request.Leeway)+request.patience(f.likelyTime(h, positions)), request.burstWait(h, positions))
+	if excess := wait - allowed; excess > 0 {
 		return &limit{cause: "has too many prompts waiting for its machine's cores", lasts: excess, guessed: guessed}
 	}
 	return nil

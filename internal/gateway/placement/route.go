@@ -66,6 +66,8 @@ type Request struct {
 	Accepted bool
 	// Batch means that it may have only what is idle, and Returns that it is such work that was preempted.
 	Batch, Returns bool
+	// Queued means that it has had to wait for room, in a burst that is not known to be an overload.
+	Queued bool
 	// Leeway stretches the limits of admission, for a client that has had less than its share. It is from 0 to 1.
 	Leeway float64
 	// Contested means that there are other clients, even if none has asked yet.

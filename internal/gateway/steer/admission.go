@@ -218,7 +218,7 @@ func (s *Gateway) generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	request := placement.Request{
 		Known: known, Positions: positions, Expected: min(positions, max(len(r.Prompt)+int(own.output), known+1)),
 		Extras: r.Extras(), LikelyNotes: s.LikelyNotes(r), FieldBytes: len(r.Sampling.Fields), Accepted: r.Resumed, Overload: a.overload(),
-		Batch: r.Tier == wire.Batch,
+		Batch: r.Tier == wire.Batch, Queued: r.Queued,
 	}
 	request.Growth = own.growthOf(&plan{prompt: len(r.Prompt), expected: request.Expected, positions: positions}, known).total()
 	if request.Batch { // its holders reserve for the growth, since no gateway allows for that
