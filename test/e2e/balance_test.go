@@ -65,7 +65,7 @@ func TestASmallBurstOnASlowFleetIsServedByDefault(t *testing.T) {
 	f := newFleet(t)
 	slow := []string{"--stages=1", "--work=1", "--state-bytes=32", "--call-cost=100ms"}
 	f.node("stage", append(slow, "--stage=0")...)
-	_, gateway := f.node("gateway", slices.Concat(slow, calm)...)
+	_, gateway := f.node("gateway", slices.Concat(slow, calm, []string{"--http=127.0.0.1:0"})...)
 	awaitReady(t, gateway.URL)
 	burstOf(t, gateway.URL, 16, strings.Repeat("x", 8000))
 }
@@ -75,7 +75,7 @@ func TestAPoolSpreadsOutByCost(t *testing.T) {
 	begin(t)
 	f := newFleet(t)
 	uneven := []string{"--stages=4", "--work=1", "--call-cost=25ms", "--heavy-stage=2", "--heavy-factor=4", "--step-delay=0"}
-	_, gateway := f.node("gateway", slices.Concat(uneven, calm, []string{"--queue-time=1m"})...)
+	_, gateway := f.node("gateway", slices.Concat(uneven, calm, []string{"--http=127.0.0.1:0", "--queue-time=1m"})...)
 	for range 12 {
 		background(t, slices.Concat([]string{"stage"}, f.flags, uneven)...)
 	}

@@ -64,7 +64,7 @@ func TestStreamsStayNearAndTheirStandbysGoFar(t *testing.T) {
 	f.node("stage", "--stages=1", "--zone=far", "--host=c", "--listen", listen, "--advertise", farAway(t, listen, 100*time.Millisecond), "--metrics", metrics)
 	f.node("stage", "--stages=1", "--zone=near", "--host=a")
 	f.node("stage", "--stages=1", "--zone=near", "--host=b")
-	_, gateway := f.node("gateway", append([]string{"--stages=1", "--zone=near", "--host=a", "--standby=always"}, calm...)...)
+	_, gateway := f.node("gateway", append([]string{"--http=127.0.0.1:0", "--stages=1", "--zone=near", "--host=a", "--standby=always"}, calm...)...)
 	eventually(t, func() error {
 		if _, text := get(t, gateway.URL+"/metrics", ""); !strings.Contains(text, `baton_gateway_holders{stage="0",state="serving"} 3`) {
 			return fmt.Errorf("the gateway does not use every stage:\n%s", text)
