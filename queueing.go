@@ -104,7 +104,7 @@ func (k *sink) patience() time.Duration {
 // generateInTurn starts the generation here, unless others of its line are waiting for the room.
 func (k *sink) generateInTurn(order *owner.Request, now clock.Time) (*owner.Generation, error) {
 	g := k.gateway
-	if order.MayQueue && k.waiter == nil && !g.owner.HasClaims(k) {
+	if order.MayQueue && k.waiter == nil && !order.IsSibling && !g.owner.HasClaims(k) {
 		if refusal := g.queue.Ahead(classOf(order), positionsOf(order)); refusal != nil {
 			return nil, refusal
 		}

@@ -50,6 +50,12 @@ type Request struct {
 	// NoQueue refuses the request at once if there is no room, as for one that has already waited at another gateway.
 	NoQueue bool
 
+	// Siblings is the number of further choices, with the same prompt and MaxTokens, that the caller will ask for at
+	// once. The request is accepted only if all fit. Each of them then gives [Stream.SiblingPass] as its Pass, at any
+	// gateway, and no load refuses it.
+	Siblings int
+	Pass     string
+
 	// Resumable allows [Stream.AppendCursor].
 	Resumable bool
 	// Ticket gives all tries of a resumable request one id, in case an acceptance is lost on its way.
@@ -103,6 +109,8 @@ func (r *Request) validate(spec *model.Spec) error {
 		return invalid("weight is %v, want 0 or more", r.Weight)
 	case !r.Tier.Valid():
 		return invalid("tier is %d, want Batch, Standard or Priority", r.Tier)
+	case r.Siblings < 0 || r.Siblings > MaxSiblings:
+		return invalid("siblings is %d, want 0 to %d", r.Siblings, MaxSiblings)
 	case sampling.TopK < 0:
 		return invalid("top-k is %d, want 0 or more", sampling.TopK)
 	}
@@ -151,7 +159,7 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 	mayHaveStarted := request.Cursor != "" || place.Ticketed() && !request.FirstTry
 	order.Retried = mayHaveStarted && brought.Where.Generation == 0 && len(request.Seen) == 0
 	if request.Cursor == "" {
-		order.Cell = request.Cell
+		order.Cell, order.Siblings, s.pass = request.Cell, request.Siblings, g.cursors.ReadPass(request.Pass, request.Client)
 	}
 	if order.Sampling.Seed == 0 {
 		order.Sampling.Seed = place.ID.Seed()
@@ -165,6 +173,7 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 		}
 		return nil, publicRefusal(err)
 	}
+	s.signPass(&order)
 	return s, nil
 }
 
@@ -185,6 +194,7 @@ func (k *sink) offer(ctx context.Context, order *owner.Request, brought cursor.R
 			return
 		}
 		order.Resumed = g.resumes.Privileged(&k.cursor, brought, now)
+		order.IsSibling = g.resumes.Honours(k.pass, len(order.Prompt), order.MaxTokens, now)
 		k.replay = g.resumes.IsReplay(&k.cursor, brought, now)
 		err = k.start(ctx, order, now)
 	}
@@ -245,6 +255,9 @@ func (k *sink) noteAnswer(ctx context.Context, order *owner.Request, refusal err
 	k.countPrompt(+1)
 	if g.draining {
 		g.finishing[k.story.id] = true
+	}
+	if order.IsSibling {
+		g.resumes.AddSibling(k.pass)
 	}
 	if order.Resumed {
 		g.resumes.Add(&k.cursor)

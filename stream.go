@@ -53,6 +53,7 @@ type Stream struct {
 	generation *owner.Generation
 	relaying
 	queueing
+	family
 	unwatch    func() bool
 	mayHandOff bool
 	hasCursor  bool // even before the first token

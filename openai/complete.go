@@ -90,6 +90,9 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 	if c.hasNames {
 		s.reportNames(w)
 	}
+	if c.Siblings > 0 {
+		choices.Admit(w, c.generation.SiblingPass(), c.wantsEvents())
+	}
 	var opening []byte
 	if s.sendsPrompt(c, r) {
 		opening = c.promptLines(&s.spec)
@@ -119,7 +122,7 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 	slot.resume = issued
 	if issued {
 		defer s.gateway.ExpectResume()()
-	} else if err := s.mayRead(slot.account, hasPlace); err != nil {
+	} else if err := s.mayRead(slot.account, hasPlace); err != nil && !s.gateway.GavePass(r.Header.Get(resume.PassHeader), slot.account.client) {
 		s.skipBody(w, r)
 		connectionOf(r.Context()).turns.refused.Add(1)
 		return nil, err
@@ -187,6 +190,8 @@ func (s *Server) start(c *completion, r *http.Request, account *account, usedRes
 	c.Caller = baton.TraceContext{TraceParent: r.Header.Get("Traceparent"), TraceState: r.Header.Get("Tracestate")}
 	c.Ticket, c.FirstTry = r.Header.Get(ticket.Header), r.Header.Get(ticket.FirstHeader) != ""
 	c.Cell, c.NoQueue = r.Header.Get(ticket.CellHeader), r.Header.Get(resume.NoQueueHeader) != ""
+	c.Siblings, _ = strconv.Atoi(r.Header.Get(resume.SiblingsHeader)) // nonsense counts as none
+	c.Pass = r.Header.Get(resume.PassHeader)
 	c.KeepsStartCursor = r.Header.Get(startHeader) == "keep"
 	if c.Resumable || c.Cursor != "" {
 		c.Format, c.Stops = c.format(s.spelling(), c.parses()), true

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"time"
 
 	"fernhollow.example/baton/internal/http/choices"
@@ -31,7 +33,7 @@ func (s *Server) relayChoice(r *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	stop := context.AfterFunc(r.Context(), func() { cancel(context.Cause(r.Context())) })
 	body, pipe := io.Pipe()
-	w := &pipedReply{header: http.Header{}, PipeWriter: pipe, begun: make(chan *http.Response, 1)}
+	w := &pipedReply{header: http.Header{}, PipeWriter: pipe, begun: make(chan *http.Response, 1), trace: httptrace.ContextClientTrace(r.Context())}
 	go func() {
 		defer cancel(nil)
 		defer stop()
@@ -71,12 +73,18 @@ type pipedReply struct {
 	*io.PipeWriter
 	header http.Header // nil once it is sent
 	begun  chan *http.Response
+	trace  *httptrace.ClientTrace // may be nil
 }
 
 func (p *pipedReply) Header() http.Header { return p.header }
 
 func (p *pipedReply) WriteHeader(status int) {
-	if p.header != nil {
+	switch {
+	case status < http.StatusOK:
+		if p.trace != nil && p.trace.Got1xxResponse != nil {
+			_ = p.trace.Got1xxResponse(status, textproto.MIMEHeader(p.header)) // which refuses none
+		}
+	case p.header != nil:
 		p.begun <- &http.Response{StatusCode: status, Header: p.header}
 		p.header = nil
 	}

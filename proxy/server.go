@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/base/shares"
+	"fernhollow.example/baton/internal/http/choices"
 	"fernhollow.example/baton/internal/http/connlimit"
 	"fernhollow.example/baton/internal/http/keepalive"
 	"fernhollow.example/baton/internal/http/requestid"
@@ -286,6 +287,9 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, body []byte, memo
 		return c.inClientsTerms(err)
 	}
 	defer events.Close()
+	if r.Header.Get(resume.SiblingsHeader) != "" {
+		choices.Admit(w, events.Header().Get(resume.PassHeader), c.stream)
+	}
 	if c.stream {
 		sendStream(w, r, c, events, s.plainGap)
 		return nil

@@ -109,6 +109,8 @@ func TestKnownAQueuedRequestFailsWithItsGateway(t *testing.T) {
 	known.Fails(t, "queued-request-fails-with-its-gateway", play(t, "queued-request-fails-with-its-gateway"))
 }
 
-func TestKnownRefusedChoicesAreBilled(t *testing.T) {
-	known.Fails(t, "refused-choices-are-billed", play(t, "refused-choices-are-billed"))
+func TestRefusedChoicesAreNotBilled(t *testing.T) {
+	if err := play(t, "refused-choices-are-billed"); err != nil {
+		t.Error(err)
+	}
 }

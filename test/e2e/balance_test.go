@@ -108,16 +108,25 @@ func TestEachStageHasItsOwnNeed(t *testing.T) {
 	}
 }
 
-// If one choice waited for room, the others would run to their ends and be billed, though the request may then be refused.
-func TestSeveralChoicesDoNotWaitForRoom(t *testing.T) {
-	r := newRig(t, shape{replicas: 1, gatewayFlags: []string{"--max-generations=1", "--queue-time=1m"}})
-	url := r.cluster.URLs()[0]
-	running := open(t, newClient(t, []string{url}, expectations{}), "fills it", endless)
+// A choice that ran before another was refused would be billed.
+func TestChoicesAreAdmittedTogether(t *testing.T) {
+	r := newRig(t, shape{replicas: 1, gatewayFlags: []string{"--max-generations=4", "--queue-time=0", calm[0]}})
+	direct := r.cluster.URLs()[0]
+	proxy := background(t, "proxy", "--http=127.0.0.1:0", "--log-level=debug", direct)
+	proxy.awaitOutput("a gateway answers")
+	running := open(t, newClient(t, []string{direct}, expectations{}), "takes one place", endless)
 	defer running.Close()
-	if code := post(t, url, `{"model": "fake", "prompt": "hi", "n": 2}`); code != http.StatusTooManyRequests {
-		t.Errorf("got %d, want 429", code)
+	for _, url := range []string{direct, regexp.MustCompile(`base_url=(\S+)/v1`).FindStringSubmatch(proxy.output())[1]} {
+		for _, stream := range []bool{false, true} {
+			if code := post(t, url, fmt.Sprintf(`{"model": "fake", "prompt": "hi", "n": 4, "stream": %t}`, stream)); code != http.StatusTooManyRequests {
+				t.Errorf("%s gave %d, want 429", url, code)
+			}
+		}
 	}
-	if _, metrics := get(t, url+"/metrics", ""); !strings.Contains(metrics, "\nbaton_gateway_queued_total 0\n") {
-		t.Errorf("a choice has waited:\n%s", metrics)
+	if _, metrics := get(t, direct+"/metrics", ""); !strings.Contains(metrics, "\nbaton_gateway_accepted_total 1\n") {
+		t.Errorf("a choice of a refused request was accepted:\n%s", metrics)
+	}
+	if code := post(t, direct, `{"model": "fake", "prompt": "hi", "n": 3}`); code != http.StatusOK {
+		t.Errorf("three choices got %d, want 200", code)
 	}
 }

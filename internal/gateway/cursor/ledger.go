@@ -28,6 +28,7 @@ const (
 type Ledger struct {
 	// Tries with a ticket are counted apart, since they are many and must not crowd resumes out.
 	resumes, tries counts
+	siblings       counts // by their first choice
 }
 
 // Privileged reports whether a resume counts as work that the cluster has already accepted.

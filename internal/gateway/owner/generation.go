@@ -60,6 +60,9 @@ type Request struct {
 	Stops bool
 	// Resumed means that the cluster has accepted this work before, so it is not refused for load.
 	Resumed bool
+	// Siblings is the number of further choices to admit with it. IsSibling marks such a one, which no load refuses.
+	Siblings  int
+	IsSibling bool
 	// Patient means that the caller would offer it again in a moment, once more has been measured.
 	Patient bool
 	// MayQueue means that the caller will wait for room and offer it again, so a refusal for load does not count as one.

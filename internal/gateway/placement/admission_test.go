@@ -83,3 +83,15 @@ func TestAnOverloadLeavesATenthOfMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestSiblingsNeedRoomTogetherAndAskingTakesNone(t *testing.T) {
+	fleet, holders := newFleet(2, 0, 1, oneHost)
+	fleet.Survey(now)
+	positions := int(900 * time.Millisecond / holders[0].Report.Pace)
+	for _, siblings := range []int{15, 3, 15, 3} {
+		err := fleet.AdmitsSiblings(&placement.Request{Known: positions, Expected: positions + 10, Positions: positions + 10, Siblings: siblings}, now)
+		if errors.Is(err, placement.ErrOverloaded) != (siblings == 15) {
+			t.Errorf("with %d siblings: %v", siblings, err)
+		}
+	}
+}

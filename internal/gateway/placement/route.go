@@ -66,6 +66,8 @@ type Request struct {
 	Accepted bool
 	// Batch means that it may have only what is idle, and Returns that it is such work that was preempted.
 	Batch, Returns bool
+	// Siblings is the number of further choices that are admitted with it.
+	Siblings int
 	// Queued means that it has had to wait for room, in a burst that is not known to be an overload.
 	Queued bool
 	// Leeway stretches the limits of admission, for a client that has had less than its share. It is from 0 to 1.

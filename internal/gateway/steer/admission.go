@@ -69,6 +69,7 @@ type accounts struct {
 	shares  shares
 	demand  demand
 	retries retryLine
+	awaited awaitedSiblings
 }
 
 func newAdmission(spec model.Spec) admission {
@@ -160,6 +161,9 @@ func (s *Gateway) Measuring(sink owner.Sink) bool {
 func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.Replica, error) {
 	a, own := &s.admission, s.admission.accountsOf(request.Batch)
 	live := float64(own.live)
+	if !request.Accepted {
+		live += float64(own.awaited.count(now) + request.Siblings)
+	}
 	overloaded := func(cause string) error { return &placement.OverloadedError{Cause: cause, RetryAfter: time.Second} }
 	share := 1.0
 	switch {
@@ -177,7 +181,7 @@ func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.
 		return nil, fmt.Errorf("%w: the fleet is still being divided into cells", placement.ErrNoLiveStage)
 	case live >= share*float64(s.config.MaxGenerations):
 		return nil, overloaded(fmt.Sprintf("this gateway runs its limit of %d generations", s.config.MaxGenerations))
-	case float64((own.positions+request.Positions)*model.TokenBytes) > share*maxHistoryBytes:
+	case float64((own.positions+(1+request.Siblings)*request.Positions)*model.TokenBytes) > share*maxHistoryBytes:
 		return nil, overloaded("this gateway holds its limit of tokens")
 	case !request.Accepted && a.repairsFirst:
 		return nil, overloaded("this gateway's streams are waiting for their state to be rebuilt")
@@ -185,6 +189,9 @@ func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.
 		return nil, overloaded("this gateway has no room to spare for batch work")
 	}
 	s.fleet.OwnGrowth, s.fleet.OthersGrowth = a.means(a.live)
+	if err := s.fleet.AdmitsSiblings(request, now); err != nil {
+		return nil, err
+	}
 	home, err := s.fleet.Route(a.route, request, now)
 	full := a.window > 0 && live >= a.window*(1+request.Leeway/10)
 	if err == nil && !request.Accepted && (full || s.holdsBurst()) {
@@ -217,8 +224,11 @@ func (s *Gateway) generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	known, positions := len(r.Prompt)+len(r.Seen), len(r.Prompt)+r.MaxTokens
 	request := placement.Request{
 		Known: known, Positions: positions, Expected: min(positions, max(len(r.Prompt)+int(own.output), known+1)),
-		Extras: r.Extras(), LikelyNotes: s.LikelyNotes(r), FieldBytes: len(r.Sampling.Fields), Accepted: r.Resumed, Overload: a.overload(),
+		Extras: r.Extras(), LikelyNotes: s.LikelyNotes(r), FieldBytes: len(r.Sampling.Fields), Accepted: r.Resumed || r.IsSibling, Overload: a.overload(),
 		Batch: r.Tier == wire.Batch, Queued: r.Queued,
+	}
+	if !request.Accepted {
+		request.Siblings = r.Siblings
 	}
 	request.Growth = own.growthOf(&plan{prompt: len(r.Prompt), expected: request.Expected, positions: positions}, known).total()
 	if request.Batch { // its holders reserve for the growth, since no gateway allows for that
@@ -290,6 +300,12 @@ func (s *Gateway) generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	planOf(g).indexed = s.running.Add(g, wire.PromptKeys(s.config.Spec, r.Names.Chunks, len(r.Prompt)))
 	if !s.holdLaunch(g, now) {
 		s.launch(g, home, &request, now)
+	}
+	if r.IsSibling {
+		own.awaited.arrive()
+	} else if request.Siblings > 0 {
+		own.awaited.add(request.Siblings, now)
+		s.fleet.ChargeSiblings(&request, now)
 	}
 	s.tickBy(now+tickEvery, now)
 	return g, nil

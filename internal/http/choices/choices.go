@@ -1,5 +1,6 @@
 // Package choices answers a request that has "n" by making one request for each choice, and joining the replies.
-// Each choice is then a completion like any other, which is admitted, moved, resumed and billed by itself.
+// Each choice is then a completion like any other, which is moved, resumed and billed by itself. But they are admitted
+// together: the first asks for the room of all, and the others are sent only once it has been accepted.
 package choices
 
 import (
@@ -10,6 +11,8 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"slices"
 	"strconv"
 	"sync"
@@ -78,12 +81,22 @@ func (s Server) Serve(w http.ResponseWriter, r *http.Request, q *Request) error 
 		defer holding.Unlock()
 		return s.Hold(bytes)
 	}
-	for i, request := range requests {
+	fetch := func(i int, send func(*http.Request) (*http.Response, error)) {
 		sent.Go(func() {
-			if err := replies[i].fetch(s.Send, request, q.stream, hold); err != nil {
+			if err := replies[i].fetch(send, requests[i], q.stream, hold); err != nil {
 				cancel(err)
 			}
 		})
+	}
+	admitted := make(chan string, 1)
+	fetch(0, func(first *http.Request) (*http.Response, error) { return s.sendFirst(first, q.count-1, admitted) })
+	select {
+	case <-ctx.Done():
+	case pass := <-admitted:
+		for i := 1; i < q.count; i++ {
+			requests[i].Header.Set(resume.PassHeader, pass)
+			fetch(i, s.Send)
+		}
 	}
 	sent.Wait()
 	for _, reply := range replies {
@@ -110,6 +123,34 @@ func (s Server) Serve(w http.ResponseWriter, r *http.Request, q *Request) error 
 	return err
 }
 
+// sendFirst reports the pass for the choice's siblings as soon as that is accepted. It is "" from an older gateway.
+func (s Server) sendFirst(r *http.Request, siblings int, admitted chan<- string) (*http.Response, error) {
+	admit := func(header http.Header) {
+		select {
+		case admitted <- header.Get(resume.PassHeader):
+		default:
+		}
+	}
+	r.Header.Set(resume.SiblingsHeader, strconv.Itoa(siblings))
+	reply, err := s.Send(r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{
+		Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
+			admit(http.Header(header))
+			return nil
+		},
+	})))
+	if err == nil && reply.StatusCode == http.StatusOK {
+		admit(reply.Header)
+	}
+	return reply, err
+}
+
+// Admit tells the sender of a first choice that it has been accepted. Only a stream has its status at that time.
+func Admit(w http.ResponseWriter, pass string, stream bool) {
+	if w.Header().Set(resume.PassHeader, pass); !stream {
+		w.WriteHeader(http.StatusEarlyHints)
+	}
+}
+
 // split gives choice i the seed plus i, so that the first is the answer that n=1 would get.
 func (q *Request) split(ctx context.Context, r *http.Request, hold func(int) error) (requests []*http.Request, err error) {
 	var seed *int64
@@ -126,11 +167,9 @@ func (q *Request) split(ctx context.Context, r *http.Request, hold func(int) err
 		request.Body, request.ContentLength, request.TransferEncoding = io.NopCloser(bytes.NewReader(body)), int64(len(body)), nil
 		request.RequestURI, request.Close = "", false
 		// A ticket would give all the choices one id.
-		for _, name := range []string{ticket.Header, "Content-Encoding", "Accept-Encoding", "Expect", "Connection"} {
+		for _, name := range []string{ticket.Header, resume.SiblingsHeader, resume.PassHeader, "Content-Encoding", "Accept-Encoding", "Expect", "Connection"} {
 			request.Header.Del(name)
 		}
-		// While one waited for room the others would run, and be billed though it is then refused.
-		request.Header.Set(resume.NoQueueHeader, "1")
 		requests = append(requests, request)
 	}
 	q.members = nil
@@ -174,6 +213,7 @@ type writer struct {
 
 func (w *writer) begin(like *reply) {
 	like.Header.Del("Content-Length")
+	like.Header.Del(resume.PassHeader)
 	if like.StatusCode != http.StatusServiceUnavailable { // after which a client should dial again
 		like.Header.Del("Connection")
 	}

@@ -21,6 +21,8 @@ const (
 	RefusedHeader = "Baton-Refused"
 	// NoQueueHeader keeps a request from waiting for room. One that a gateway has refused has had its wait.
 	NoQueueHeader = "Baton-No-Queue"
+	// SiblingsHeader asks a gateway to admit so many further choices with this one. Its answer has PassHeader, and so do they.
+	SiblingsHeader, PassHeader = "Baton-Siblings", "Baton-Sibling-Pass"
 	// MaxRefused bounds what one request can add to those figures.
 	MaxRefused = 1000
 	// A class of requests may have spareRefusals at gateways, and one more at each tick.
@@ -58,7 +60,7 @@ func (w *watch) refuseHere(r *Request) error {
 	defer w.mu.Unlock()
 	r.Header.Del(RefusedHeader)
 	t := w.turnedAway[classOf(r)]
-	if t == nil {
+	if t == nil || r.Header.Get(PassHeader) != "" {
 		return nil
 	}
 	mayHaveRoom := func(g *gateway) bool {
