@@ -101,6 +101,7 @@ All entries follow, by subject.
 - [A stream that waits after a loss keeps its place in line](a-victims-place-in-line.md)
 - [Overload costs only the excess](overload-costs-the-excess.md)
 - [A burst waits](a-burst-waits.md)
+- [Choices are admitted together](choices-are-admitted-together.md)
 - [The need of each stage](need-of-each-stage.md)
 - [One pool for all stages](one-pool.md)
 - [Short routes](short-routes.md)

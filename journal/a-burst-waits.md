@@ -35,7 +35,24 @@ guidellm 0.8.1 ran 16 clients for 30 s against two replicas of four stages. Cell
 | SmolLM2-135M, prompts of 256 | 3 / 1,145 | 4 / 52 | 0 / 0 |
 | The same, through the proxy | | 0 / 36, and 14 / 0 at a quieter time | |
 
-**The default does not end guidellm's refusals on so small a fleet.** These clients keep more prompts waiting than it computes in the 2 s that admission allows and the 2.5 s of the queue. That is a lasting overload, so their line closes. Only a longer wait serves them all.
+**The queue alone did not end guidellm's refusals.** These clients keep more prompts waiting than so small a fleet computes in the 2 s that admission allows and the 2.5 s of the queue.
+
+## A few prompts are no overload
+
+Capacity was not underestimated. In a later run with SmolLM2, admitted prompts had their first tokens after 4 to 24 s, which is later than admission had expected. The limit had the wrong unit: 2 s is hundreds of prompts on the fleet that it was made for, and three or four here. And 16 clients that each wait for their answer cannot overload anything, since they never have more than 16 requests out. Only the refusals made them look like a crowd.
+
+So a request that has been queued may be accepted behind 32 prompts like itself, and at most 10 s of them. Long prompts already had such a rule. It ends with the first refusals, at this gateway or another, and it changes nothing where a prompt takes under 65 ms. No other limit is stretched, so running streams keep their speed and their room for a loss.
+
+| Option | Why not |
+| --- | --- |
+| A longer default wait | A client that can resume leaves after 2.5 s of silence, and a lasting overload is refused that much later |
+| The longer limit for every request | It would not go to an idle cell first |
+| The longer limit only for the last try | A burst's last tries come together, with too little time left to claim their room, so many gateways would overbook it |
+| No ceiling | A generation fails after 30 s with no progress, and a busy host can double the estimate |
+
+With the default wait, guidellm then had no refusal: 50 answers from the sleeping engine, against 29 answers and 10 refusals just before.
+
+A closed loop whose prompts take over about 12 s in all is still refused, and needs a longer `--queue-time`.
 
 ## What it costs
 
@@ -54,7 +71,7 @@ So running streams pay nothing, and new ones pay only until the line closes. Bot
 
 - **Refusing at once if admission's estimate was longer than the wait.** guidellm then got 768 refusals, and only 4 requests ever waited. The estimate grows with each refusal, and the client sends another at once.
 - **Closing a line by time alone.** Fifteen of guidellm's 16 clients got in. The last timed out a few times, which closed the line, and then made some 560 refusals by itself. Hence the count.
-- **Letting each of `n` choices wait.** A model tester found that the admitted ones ran to their ends meanwhile, and were billed though the request then got 429. Choices now never wait.
+- **Letting each of `n` choices wait.** A model tester found that the admitted ones ran to their ends meanwhile, and were billed though the request then got 429. They are now [admitted together](choices-are-admitted-together.md).
 
 ## Through a proxy
 

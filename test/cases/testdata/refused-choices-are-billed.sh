@@ -8,6 +8,8 @@ directory
 stage stage --stage 0
 gateway gateway --max-generations 8 --usage usage
 ready 1
+ask billed billed 1 # so that there are records to look in
+await 10 ended billed || broken "a plain request did not end"
 if [ -n "${CONTROL:-}" ]; then
   for name in long{1..8}; do ask "$name" "$name" 100000; done
   await 10 passed 1 long{1..8} || broken "the long streams did not start"
