@@ -21,8 +21,10 @@ const (
 	RefusedHeader = "Baton-Refused"
 	// NoQueueHeader keeps a request from waiting for room. One that a gateway has refused has had its wait.
 	NoQueueHeader = "Baton-No-Queue"
-	// SiblingsHeader asks a gateway to admit so many further choices with this one. Its answer has PassHeader, and so do they.
-	SiblingsHeader, PassHeader = "Baton-Siblings", "Baton-Sibling-Pass"
+	// SiblingsHeader asks a gateway to admit so many further choices with this one.
+	SiblingsHeader = "Baton-Siblings"
+	// PassHeader is in the answer to that, and then in each of those choices.
+	PassHeader = "Baton-Sibling-Pass"
 	// MaxRefused bounds what one request can add to those figures.
 	MaxRefused = 1000
 	// A class of requests may have spareRefusals at gateways, and one more at each tick.
