@@ -85,7 +85,8 @@ func (s *randomScheduler) callVerbs(now clock.Time) {
 		case verb < 26:
 			h.AddImport(b, most)
 		case verb < 30 && len(s.exports) > 0:
-			if e := oneOf(random, s.exports...); h.AddExport(e, most) > 0 && h.AddExport(e, most) > 0 {
+			e := oneOf(random, s.exports...)
+			if first := h.AddExport(e, most); first > 0 && h.AddExport(e, most) > 0 {
 				s.world.problem("the same positions were exported twice at once") // and held twice, beyond Holder.ExportRoom
 			}
 		case verb < 31:
