@@ -23,7 +23,7 @@ type JurorConfig struct {
 }
 
 func (n *Node) openCourt() {
-	config := jury.Config{Apply: func(changes []directory.Change, now clock.Time) { n.apply(changes, now) }}
+	config := jury.Config{Apply: func(changes []directory.Change, now clock.Time) { n.apply(changes, now) }, KeepsResults: n.config.KeepsResults}
 	juror := n.config.Juror
 	clerk, hasJuries := n.config.Directory.(directory.Clerk)
 	if juror == nil || !hasJuries {
@@ -33,17 +33,23 @@ func (n *Node) openCourt() {
 	}
 	config.Juror, config.Address = directory.Juror{ID: n.random.Uint64() | 1, Host: juror.Host, Zone: juror.Zone}, n.address
 	config.Acknowledge = func(all []directory.Acknowledgement) {
-		go n.tellDirectory(func() error { return clerk.Acknowledge(n.ctx, all) })
+		go n.tellDirectory(func() error { return n.seats.noteAcknowledged(all) }, func() error { return clerk.Acknowledge(n.ctx, all) })
 	}
 	config.Report = func(report directory.Report) {
-		go n.tellDirectory(func() error { return clerk.Report(n.ctx, report) })
+		go n.tellDirectory(func() error { return n.seats.noteReported(report) }, func() error { return clerk.Report(n.ctx, report) })
 	}
 	n.court = jury.New(config)
 }
 
-func (n *Node) tellDirectory(call func() error) {
-	for err := call(); err != nil && n.sleep(n.ctx, reclaimEvery); err = call() {
-		n.config.Logger.Warn("trying again to answer the directory as a juror", "error", err)
+// tellDirectory takes each step until it succeeds.
+func (n *Node) tellDirectory(steps ...func() error) {
+	for _, step := range steps {
+		for err := step(); err != nil; err = step() {
+			if !n.sleep(n.ctx, reclaimEvery) {
+				return
+			}
+			n.config.Logger.Warn("trying again to answer the directory as a juror", "error", err)
+		}
 	}
 }
 
@@ -61,6 +67,8 @@ func (n *Node) followExits() {
 		return
 	}
 	defer lock.Close()
+	defer n.seats.close()
+	n.seats.openOwn(lock, n.court.Juror().ID)
 	lease := n.config.Directory.(directory.Clerk).LeaseLength()
 	for first := true; first || n.sleep(n.ctx, exitsEvery); first = false {
 		if n.home != nil {
@@ -70,11 +78,17 @@ func (n *Node) followExits() {
 		if n.Inspect(func(clock.Time) { waits = n.court.Waits() }); !first && !waits {
 			continue
 		}
-		exited := lock.Exited() // before the notes, which are then their last
+		exited, files := lock.Exited() // before the notes, which are then their last
 		if n.home != nil {
 			n.home.Recall(exited, lock.Notes())
 		}
-		n.Do(func(now clock.Time) { n.court.NoteExits(exited, lease, now) })
+		inherited := n.seats.inherit(files)
+		n.Do(func(now clock.Time) {
+			for _, seat := range inherited {
+				n.court.Inherit(seat, now)
+			}
+			n.court.NoteExits(exited, lease, now)
+		})
 	}
 }
 

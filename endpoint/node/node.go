@@ -50,6 +50,8 @@ type Config struct {
 	Load func() int
 	// MayStartAnew reports whether a new instance would cost no work. Only Visit needs it. It runs under the lock.
 	MayStartAnew func(now clock.Time) bool
+	// KeepsResults reports whether a resume may come for some, which a guest could not deliver. It runs under the lock, and may be nil.
+	KeepsResults func() bool
 	// Reclaim makes a node outlast its epoch. A jury extends its lease while the directory is away.
 	// If the lease ends all the same, it claims its name again, as a new instance.
 	Reclaim bool
@@ -90,6 +92,7 @@ type Node struct {
 	links      *link.Table
 	network    *network
 	court      *jury.Court
+	seats      seats                                // has its own lock
 	apply      func([]directory.Change, clock.Time) // see Watch
 	retired    link.Stats                           // of earlier tables
 	viewed     bool                                 // the directory has answered a watch

@@ -9,7 +9,7 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// Config sets a court up. A process that is no juror needs none of it. No function may block.
+// Config sets a court up. A process that is no juror needs only KeepsResults. No function may block.
 type Config struct {
 	// Juror describes the process, and Address is where it listens.
 	Juror   directory.Juror
@@ -17,8 +17,11 @@ type Config struct {
 	// Apply gets the directory's changes, less the departures of holders that live on their juries.
 	Apply func([]directory.Change, clock.Time)
 	// Acknowledge and Report start the calls of [directory.Clerk], and repeat them until they succeed.
+	// What they say for a juror must be in its [Seat] first.
 	Acknowledge func([]directory.Acknowledgement)
 	Report      func(directory.Report)
+	// KeepsResults reports whether a stage has results that a resume may come for. It may be nil.
+	KeepsResults func() bool
 }
 
 // Court is one process's part in juries: as a holder and, in a gateway, as a juror. It outlasts
@@ -98,6 +101,7 @@ func (c *Court) Deadline() clock.Time {
 type ask struct {
 	vouched bool
 	key     uint64
+	seat    uint64 // the juror in whose place an heir is asked, or 0
 	lease   time.Duration
 	at      clock.Time // by the holder's clock
 	invites bool       // the juror goes on with no directory, and takes guests; only then is it sent
@@ -106,6 +110,7 @@ type ask struct {
 func (a *ask) fields(c *codec.Codec) {
 	c.Bool(&a.vouched)
 	c.Uint64(&a.key)
+	c.Uint64(&a.seat)
 	c.Span(&a.lease)
 	c.Duration(&a.at)
 }
@@ -129,7 +134,7 @@ func (c *Court) Take(s *link.Session, message []byte, now clock.Time) {
 	case a.vouched:
 		c.takeVoucher(s.Juror().ID, a, now)
 	case c.vouch(s.Peer(), a, now):
-		a.vouched, a.invites = true, c.ridesOut(now)
+		a.vouched, a.invites = true, a.seat == 0 && c.ridesOut(now)
 		c.send(s, a)
 	}
 }

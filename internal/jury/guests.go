@@ -25,6 +25,8 @@ const (
 type Invitation struct {
 	// From is zero if a process invites itself.
 	From, Lost link.Peer
+	// Juror is the sender as one.
+	Juror directory.Juror
 	// Location is that of the sender's directory, since a process of another cluster may be at the address.
 	Location string
 	// Incarnation and Lease are the fleet's.
@@ -98,6 +100,9 @@ func (c *Court) MayVisit(i Invitation, mayStartAnew func(clock.Time) bool, now c
 	if c.wokeInVain(now) {
 		return true
 	}
+	if c.KeepsInstance(now) && c.awaitsHeirs(i.Juror) {
+		return false
+	}
 	if i.Stranded && c.links.Identity().Name == "" {
 		return true
 	}
@@ -135,7 +140,7 @@ func (c *Court) JoinsGuest(now clock.Time) (i Invitation, joins bool) {
 		return i, false
 	}
 	c.links.Each(func(s *link.Session) {
-		if host, id := s.Peer(), s.Juror().ID; c.isInvitedBy(id, now) || id != 0 && isMadeUp(host.Identity) && s.Proven(now) {
+		if host, id := s.Peer(), s.Juror().ID; c.isInvitedBy(id, now) || id != 0 && isMadeUp(host.Identity) && !c.awaitsHeirs(s.Juror()) && s.Proven(now) {
 			i, joins = Invitation{From: host, Incarnation: host.Epoch.Incarnation, Lease: c.tenure.length}, true
 		}
 	})
@@ -190,7 +195,8 @@ func (c *Court) Invitations(vacancies, urgent func(clock.Time) []link.Peer, now 
 	for i := range min(len(lost), maxInvitations) {
 		next := lost[(first+i)%len(lost)]
 		all = append(all, Invitation{
-			From: self, Lost: next, Incarnation: self.Epoch.Incarnation, Lease: c.tenure.length, GuestsOnly: guestsOnly, Stranded: !leased,
+			From: self, Lost: next, Juror: c.config.Juror, Incarnation: self.Epoch.Incarnation, Lease: c.tenure.length,
+			GuestsOnly: guestsOnly, Stranded: !leased,
 		})
 		c.guests.lastInvited = next.Address
 	}

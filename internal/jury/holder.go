@@ -20,6 +20,7 @@ type contact struct {
 	directory.Juror
 	peer     link.Peer
 	seated   bool
+	heir     uint64          // the gateway that last vouched in its place, or 0
 	left     bool            // it has ended its last link, as when it drains or goes to another cell
 	sessions []*link.Session // those that are connected
 	own      *link.Session   // the one that the holder has dialed, if any
@@ -121,6 +122,9 @@ func (c *Court) ask(juror *contact, key uint64, now clock.Time) {
 	for _, s := range juror.sessions {
 		c.send(s, a)
 	}
+	if key != 0 {
+		c.askHeirs(juror, a)
+	}
 }
 
 func (c *Court) dial(juror *contact, now clock.Time) {
@@ -131,9 +135,12 @@ func (c *Court) dial(juror *contact, now clock.Time) {
 }
 
 func (c *Court) takeVoucher(id uint64, a ask, now clock.Time) {
-	juror := c.contacts[id]
+	juror := c.contacts[cmp.Or(a.seat, id)]
 	if juror == nil || c.tenure == nil {
 		return
+	}
+	if a.seat != 0 {
+		juror.heir = id
 	}
 	juror.answered = max(juror.answered, a.at)
 	if a.key != 0 {
@@ -145,7 +152,7 @@ func (c *Court) takeVoucher(id uint64, a ask, now clock.Time) {
 	if a.key == 0 {
 		c.rollCall.quiet = 0
 		c.endRollCallIfAnswered(now)
-	} else if c.mayAsk(now) && c.tenure.takeVoucher(id, a.key, a.at, now) {
+	} else if c.mayAsk(now) && c.tenure.takeVoucher(juror.ID, a.key, a.at, now) {
 		c.links.Renew(c.tenure.Until(), now)
 	}
 }
@@ -186,6 +193,11 @@ func (c *Court) Met(s *link.Session, now clock.Time) {
 	for _, jury := range c.tenure.juries() {
 		if slices.Contains(jury.Jurors, s.Juror().ID) {
 			c.send(s, ask{key: jury.Key, lease: c.tenure.length, at: now})
+		}
+		for _, id := range jury.Jurors {
+			if juror := c.contacts[id]; juror != nil && c.asksAsHeir(s, juror) {
+				c.send(s, ask{key: jury.Key, seat: id, lease: c.tenure.length, at: now})
+			}
 		}
 	}
 }

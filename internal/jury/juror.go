@@ -21,6 +21,7 @@ type juror struct {
 	byKey, byIncarnation map[uint64]clock.Time
 	refused              map[uint64]clock.Time // the keys that it has acknowledged, and when
 	exited               map[uint64]clock.Time // the jurors that it answers for, and since when
+	inherited            map[uint64]uint64     // the Seat.Incarnation of those that it vouches for too
 	// incarnations are those that it has seen since its last report, the present one last.
 	// Once it has made a report, it vouches for no other.
 	incarnations []uint64
@@ -35,7 +36,7 @@ type juror struct {
 func newJuror() juror {
 	return juror{
 		byKey: map[uint64]clock.Time{}, byIncarnation: map[uint64]clock.Time{}, refused: map[uint64]clock.Time{}, exited: map[uint64]clock.Time{},
-		exitsDueAt: clock.Never, dueAt: clock.Never,
+		inherited: map[uint64]uint64{}, exitsDueAt: clock.Never, dueAt: clock.Never,
 	}
 }
 
@@ -49,6 +50,9 @@ func (c *Court) vouch(holder link.Peer, a ask, now clock.Time) bool {
 		return false
 	}
 	if j.reported && !slices.Contains(j.incarnations, incarnation) {
+		return false
+	}
+	if a.seat != 0 && !j.mayVouchAs(a.seat, incarnation) {
 		return false
 	}
 	if e := c.docket.entries[holder.Name]; e != nil {
@@ -112,7 +116,7 @@ func (c *Court) acknowledgeMarks(now clock.Time) {
 			ids = append(ids, id)
 			return true
 		})
-		if slices.Contains(ids, c.config.Juror.ID) {
+		if slices.ContainsFunc(ids, c.sitsAs) {
 			j.refused[e.mark.Key] = now
 		}
 		if len(ids) > 0 {
@@ -124,13 +128,18 @@ func (c *Court) acknowledgeMarks(now clock.Time) {
 	}
 }
 
+func (c *Court) sitsAs(id uint64) bool {
+	_, inherited := c.juror.inherited[id]
+	return inherited || id == c.config.Juror.ID
+}
+
 // vouchersEnd returns when all that a juror has given for a key have run out, or Never if this process cannot tell.
 func (c *Court) vouchersEnd(id uint64, mark *directory.Mark) clock.Time {
 	if id == c.config.Juror.ID {
 		return c.juror.byKey[mark.Key]
 	}
 	if since, exited := c.juror.exited[id]; exited {
-		return since + mark.Lease
+		return max(since+mark.Lease, c.juror.byKey[mark.Key])
 	}
 	return clock.Never
 }
@@ -157,21 +166,21 @@ func (j *juror) present() uint64 { return j.incarnations[len(j.incarnations)-1] 
 
 func (c *Court) reportIfDone(now clock.Time) {
 	j := &c.juror
-	if j.reached(j.exitsDueAt, now) {
-		j.exitsDueAt = clock.Never
-		c.config.Report(directory.Report{Incarnation: j.present(), Done: slices.Sorted(maps.Keys(j.exited))})
-	}
-	// A forgotten holder that still proves its lease may have yet to ask.
-	if !j.owesReport || c.docket.keepsForgotten(j.present()) {
-		return
-	}
 	var end clock.Time
 	for incarnation, until := range j.byIncarnation {
 		if incarnation != j.present() {
 			end = max(end, until)
 		}
 	}
-	if j.reached(end, now) {
+	if j.reached(j.exitsDueAt, now) && (len(j.inherited) == 0 || j.reached(end, now)) {
+		j.exitsDueAt = clock.Never
+		for id := range j.inherited {
+			j.inherited[id] = j.present()
+		}
+		c.config.Report(directory.Report{Incarnation: j.present(), Done: slices.Sorted(maps.Keys(j.exited))})
+	}
+	// A forgotten holder that still proves its lease may have yet to ask.
+	if j.owesReport && !c.docket.keepsForgotten(j.present()) && j.reached(end, now) {
 		j.owesReport, j.reported, j.incarnations = false, true, []uint64{j.present()}
 		c.reportKnown(now, c.config.Juror.ID)
 	}

@@ -11,7 +11,8 @@
 //     the mark, and never vouches for the key again. The name is free once no majority is left.
 //  4. A holder whose lease runs takes a new key to change its jury, or to clear a mark. Until it knows the
 //     outcome, it sends no renewal and needs most of both juries.
-//  5. A gateway that has proof of another's exit acknowledges in its place, one lease later.
+//  5. A gateway that has proof of another's exit acknowledges in its place, one lease later. If it alone has that
+//     juror's seat, which is a durable record of all that it has told the directory, it also vouches in its place.
 //  6. A process whose name is reserved, or that has no directory, serves under a guest's name meanwhile.
 //     If its lease has lapsed it starts anew for that, unless it is a stage that has not paused.
 //  7. If the directory has forgotten a holder whose lease runs, that holder claims its name again, and keeps its work.

@@ -12,3 +12,9 @@ func (h *Holder) MayStartAnew(now clock.Time) bool {
 	leaseEnd := now + h.links.LeaseLeft(now)
 	return !slices.ContainsFunc(h.owners, func(o *owner) bool { return o.live > 0 && o.boundAt < leaseEnd })
 }
+
+// KeepsResults reports whether the holder has results that a resume may come for.
+func (h *Holder) KeepsResults() bool {
+	return len(h.remnants.cut)+len(h.remnants.finished) > 0 ||
+		slices.ContainsFunc(h.bindings, func(b *binding) bool { return b.hasCursor && b.hasResults() })
+}

@@ -62,9 +62,18 @@ func (p *process) openCourt() {
 	w := p.world
 	p.court = jury.New(jury.Config{
 		Juror: directory.Juror{ID: uint64(p.pid)}, Address: p.address, Apply: p.owner.Apply,
-		Acknowledge: func(all []directory.Acknowledgement) { p.tellDirectory(func() { w.directory.acknowledge(all) }) },
-		Report:      func(report directory.Report) { p.tellDirectory(func() { w.directory.report(report) }) },
+		Acknowledge: func(all []directory.Acknowledgement) {
+			for _, one := range all {
+				p.promise(one.Jurors, func(seat *jury.Seat) { seat.Refused = append(seat.Refused, one.Mark.Key) })
+			}
+			p.tellDirectory(func() { w.directory.acknowledge(all) })
+		},
+		Report: func(report directory.Report) {
+			p.promise(report.Done, func(seat *jury.Seat) { seat.Incarnation = report.Incarnation })
+			p.tellDirectory(func() { w.directory.report(report) })
+		},
 	})
+	p.seat = seat{jury.Seat{ID: uint64(p.pid)}, p}
 	p.noteExits(p.clock())
 	p.followExits()
 	w.after(0, p.keepDeal)
@@ -88,11 +97,32 @@ func (p *process) tellDirectory(call func()) {
 	})
 }
 
+// seat is a juror's file, and the last process that has locked it.
+type seat struct {
+	jury.Seat
+	holder *process
+}
+
+func (p *process) promise(jurors []uint64, write func(*jury.Seat)) {
+	for _, other := range p.world.processes {
+		if other.seat.holder == p && slices.Contains(jurors, other.seat.ID) {
+			write(&other.seat.Seat)
+		}
+	}
+}
+
 // noteExits has gateways of one name share a folder.
 func (p *process) noteExits(now clock.Time) {
 	var ids []uint64
 	for _, old := range p.world.processes {
-		if old.dead && old.name == p.name && !old.folderLost {
+		if !old.dead || old.name != p.name || old.folderLost {
+			continue
+		}
+		if old.seat.holder.dead {
+			old.seat.holder = p
+			p.court.Inherit(old.seat.Seat, now)
+		}
+		if old.seat.holder == p {
 			ids = append(ids, uint64(old.pid))
 		}
 	}

@@ -65,6 +65,7 @@ type process struct {
 	view       view
 	lock       lock
 	library    library
+	seat       seat // of a gateway
 	court      *jury.Court
 	folderLost bool // no later gateway can learn of its exit
 	life            // its present instance
@@ -132,7 +133,7 @@ func (w *world) startStage(replica, stage int, address string, incoming bool) *p
 	config := p.holderConfig()
 	config.Sample = p.takeSample()
 	p.holder = holder.New(config, p.newScheduler)
-	p.machine, p.court = p.holder, jury.New(jury.Config{})
+	p.machine, p.court = p.holder, jury.New(jury.Config{KeepsResults: p.holder.KeepsResults})
 	p.begin(incoming)
 	return p
 }
