@@ -40,17 +40,18 @@ func mayBeHeir(gateway directory.Juror, of *contact) bool {
 	return of.seated && gateway.ID != 0 && gateway.ID != of.ID && gateway.Host == of.Host
 }
 
-// asksAsHeir reports whether a gateway is asked in a juror's place. One that has a real name has the directory, and
-// will acknowledge the holder's mark, unless it has been vouching already.
-func (c *Court) asksAsHeir(s *link.Session, of *contact) bool {
-	return mayBeHeir(s.Juror(), of) && (isMadeUp(s.Peer().Identity) || s.Juror().ID == of.heir)
+// asksAsHeir reports whether a gateway is asked in a juror's place. Most that have a real name are only its
+// neighbours, so those are asked last.
+func (c *Court) asksAsHeir(s *link.Session, of *contact, now clock.Time) bool {
+	likely := isMadeUp(s.Peer().Identity) || s.Juror().ID == of.heir
+	return mayBeHeir(s.Juror(), of) && (likely || !c.links.Leased(now) && !c.reaches(of))
 }
 
 // askHeirs sends an ask to the gateways that may have a juror's seat.
 func (c *Court) askHeirs(juror *contact, a ask) {
 	a.seat = juror.ID
 	c.links.Each(func(s *link.Session) {
-		if s.Connected() && !s.Ended() && c.asksAsHeir(s, juror) {
+		if s.Connected() && !s.Ended() && c.asksAsHeir(s, juror, a.at) {
 			c.send(s, a)
 		}
 	})

@@ -138,7 +138,6 @@ func (t *stepper) vouchers() {
 
 func (t *stepper) refuses(j, token uint8) bool {
 	switch p := &t.from.jurors[j]; {
-	case p.succeeded && t.has(successorNeverVouches):
 	case t.from.history.told.has(j) && t.has(jurorsDropReplaced):
 	case t.from.holder.incarnation < p.floor && t.has(reportIsFinal):
 	default:
@@ -246,7 +245,13 @@ func (t *stepper) successors() {
 		}
 		t.try("exits, and another gateway locks its file", j, nobody, func(s *state) bool {
 			p := &s.jurors[j]
-			p.succeeded, p.refuses, p.voucher = true, 0, [maxTokens]uint8{}
+			p.succeeded, p.voucher = true, [maxTokens]uint8{}
+			if !t.has(seatKeepsAcks) {
+				p.refuses = 0
+			}
+			if !t.has(seatKeepsReport) {
+				p.floor = 0
+			}
 			for token, jury := range t.juries {
 				if jury.has(j) && t.has(successorWaits) {
 					p.voucher[token] = leaseTicks

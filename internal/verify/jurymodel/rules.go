@@ -24,7 +24,8 @@ const (
 	enoughAcks
 	successorAcks
 	successorWaits
-	successorNeverVouches
+	seatKeepsAcks
+	seatKeepsReport
 	exitIsProven
 	quietTime
 	claimWhileRunning
@@ -108,7 +109,8 @@ var removals = []struct {
 	{replaceWhileRunning, "4: a lapsed holder may replace its mark", changing, pauseIsFenced},
 	{successorAcks, "5: nobody answers for a juror that has exited", config{juries: []set{abc}, restarts: ab}, freeInALease},
 	{successorWaits, "5: a juror that has exited counts at once", steady, noOldEpoch},
-	{successorNeverVouches, "5: a successor vouches in its place", steady, noOldEpoch},
+	{seatKeepsAcks, "5: a successor forgets what its seat has acknowledged", steady, noOldEpoch},
+	{seatKeepsReport, "5: a successor forgets what its seat has reported", config{juries: []set{1, justD}, restarts: 1, forgettings: 1}, noOldEpoch},
 	{exitIsProven, "5: a juror that is only silent counts as gone", steady, noOldEpoch},
 	{quietTime, "7: a wiped directory has no quiet time", config{juries: []set{0}, forgettings: 1}, noOldEpoch},
 	{claimWhileRunning, "7: a lapsed holder may claim in the quiet time", wiped, noOldEpoch},

@@ -1,106 +1,68 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
-
-	"fernhollow.example/baton/internal/gateway/placement"
-	"fernhollow.example/baton/internal/record"
 )
 
-// The resume cannot reach its holder, and goes to a peer. The holder is back when that peer is lost, with results that no other has.
-func TestTheHeirOfAResumeRedoesNoStep(t *testing.T) {
+func TestStagesKeepTheirNamesThroughARestartOfAllGatewaysWithNoDirectory(t *testing.T) {
 	t.Parallel()
-	models := map[string]func(*setup){"exact": func(*setup) {}, "inexact": inexact, "large logs": wideActivations, "three replicas": replicas(3)}
-	for model, change := range models {
-		for _, place := range [][2]int{{0, 1}, {0, 3}, {1, 3}, {2, 3}} {
-			for _, fault := range []string{"killed at once", "killed later", "frozen later"} {
-				stage, stages := place[0], place[1]
-				if model == "three replicas" && fault == "killed at once" {
-					continue // the gateway has yet to hear that the holder is back, and has another peer
-				}
-				if model == "inexact" && stages == 1 && fault != "killed at once" {
-					continue // the peer has given other tokens, so the results are of no use
-				}
-				t.Run(fmt.Sprintf("%s, stage %d of %d, %s", model, stage, stages, fault), func(t *testing.T) {
-					s := newScript(t, replicas(2), change, func(s *setup) { s.stages = stages })
-					c := s.streaming(200)
-					unheard, holder := c.stream, s.at(c, stage)
-					c.stream = nil
-					s.runFor(1500 * time.Millisecond)
-					c.stream = unheard
-					passed := unheard.generation.Delivered()
-					c.hangUp(0)
-					s.runFor(10 * time.Millisecond)
-					wake := s.freeze(holder, betweenTurns, false)
-					s.runFor(time.Second)
-					c.connect()
-					peer := s.next(record.Stepped, stage).by
-					if wake(); fault != "killed at once" {
-						s.awaitTokens(c, 20)
-					}
-					if fault == "frozen later" {
-						s.after(time.Second, s.freeze(peer, betweenTurns, false))
-					} else {
-						s.kill(peer)
-					}
-					since := len(s.record)
-					if stages == 1 { // or else another stage has told it the tokens
-						s.expect(c.stream.generation.Length() < passed, "the resume has already passed the %d earlier positions", passed)
-					}
-					s.finish()
-					again := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == record.Stepped && e.Stage == stage && e.From < passed })
-					s.expect(!again, "steps ran again whose results the holder had")
-				})
-			}
+	for _, apart := range []time.Duration{0, 8 * time.Second} {
+		s := withJuries(t, 1, 3, replicas(1))
+		s.directory.outage()
+		s.runFor(3 * time.Second)
+		for range 6 {
+			s.resumable(400).refusals -= int(apart / refusalPause)
 		}
+		for i, gateway := range s.liveGateways() {
+			s.crash(gateway, betweenTurns, i == 1, false)
+			s.after(time.Duration(i)*apart, func() { s.restart(gateway) })
+		}
+		s.verdict()
+		s.expect(countFailed(s.clients)+s.stepsAgain() == 0, "measured: a stream has failed, or a step ran again")
+		s.expect(!slices.ContainsFunc(s.processes[:3], func(p *process) bool { return !p.hasItsName() }), "measured: a stage has lost its name")
 	}
 }
 
-// The resume cannot reach any of its holders, and an inexact model goes another way at their peers. One of those is then lost.
-func TestAnHeirTakesNoResultsOfAnotherHistory(t *testing.T) {
+// Its jurors give its name away, and then restart on its side of the cut.
+func TestAnHeirKeepsItsPredecessorsWord(t *testing.T) {
 	t.Parallel()
-	for _, place := range [][2]int{{0, 1}, {0, 2}, {1, 2}, {1, 3}} {
-		for _, tokens := range []int{1, 2, 20} {
-			for _, standby := range []placement.Standby{placement.Never, placement.Always} {
-				stage, stages := place[0], place[1]
-				t.Run(fmt.Sprintf("stage %d of %d, %d tokens, %v", stage, stages, tokens, standby), func(t *testing.T) {
-					s := newScript(t, replicas(2), inexact, func(s *setup) { s.stages, s.standby = stages, standby })
-					c := s.streaming(200)
-					holders := s.holdersOf(c)
-					c.hangUp(1500 * time.Millisecond)
-					s.runFor(1510 * time.Millisecond)
-					wake := forAll(holders, func(p *process) func() { return s.freeze(p, betweenTurns, false) })
-					s.runFor(time.Second)
-					c.connect()
-					peer := s.next(record.Stepped, stage).by
-					wake()
-					s.await("another history", func() bool { return s.tokensSinceAFork() >= tokens })
-					s.kill(peer)
-					s.finish()
-					if stage < stages-1 && tokens > 1 { // what its reader has consumed shows the fork at once
-						s.expect(!c.diverged, "an heir took results that did not match")
-					}
-				})
-			}
+	for _, forget := range forgettings {
+		s := withJuries(t, 1, 3, replicas(1), oneStage)
+		c := s.resumable(300)
+		stage, gateways := s.at(c, 0), s.liveGateways()
+		c.hangUp(time.Minute)
+		s.runFor(time.Millisecond)
+		heal := s.partFrom(stage)
+		forget(s)
+		s.await("a successor", s.rival(stage).hasItsName)
+		heal()
+		side := []*process{stage}
+		for _, gateway := range gateways {
+			gateway.die(false)
+			side = append(side, s.restart(gateway))
 		}
+		s.partFrom(side...)
+		s.expect(!s.runUntil(10*time.Second, stage.hasItsName), "measured: the name has two holders")
 	}
 }
 
-// tokensSinceAFork counts a resume's tokens from the first that the earlier generation did not give.
-func (s *script) tokensSinceAFork() (count int) {
-	first := map[int]uint64{}
-	for _, e := range s.record {
-		if e.Kind != record.Emitted {
-			continue
-		}
-		if e.Generation == s.clients[0].generations[0] {
-			first[e.From] = e.Value
-		} else if token, given := first[e.From]; count > 0 || !given || token != e.Value {
-			count++
-		}
+func TestAnHeirAcknowledgesOnlyOnceItsOwnVouchersHaveRunOut(t *testing.T) {
+	t.Parallel()
+	for _, forget := range forgettings {
+		s := withJuries(t, 1, 1, replicas(1), oneStage)
+		stage := s.at(s.resumable(3000), 0)
+		loseDirectory(s.world, stage)
+		heal := s.directory.outage()
+		old := s.gateway()
+		s.crash(old, betweenTurns, false, false)
+		s.restart(old)
+		s.runFor(6 * time.Second)
+		s.expect(stage.hasItsName(), "no heir vouches for it")
+		rival := s.rival(stage)
+		heal()
+		forget(s)
+		s.expect(!s.runUntil(15*time.Second, func() bool { return stage.hasItsName() && rival.hasItsName() }), "measured: the name has two holders")
 	}
-	return count
 }
