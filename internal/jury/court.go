@@ -101,24 +101,29 @@ func (c *Court) Deadline() clock.Time {
 type ask struct {
 	vouched bool
 	key     uint64
-	seat    uint64 // the juror in whose place an heir is asked, or 0
 	lease   time.Duration
 	at      clock.Time // by the holder's clock
-	invites bool       // the juror goes on with no directory, and takes guests; only then is it sent
+	// These are sent only if one is set, which takes an outage.
+	invites bool   // the juror goes on with no directory, and takes guests
+	seat    uint64 // the juror in whose place an heir is asked
 }
 
 func (a *ask) fields(c *codec.Codec) {
 	c.Bool(&a.vouched)
 	c.Uint64(&a.key)
-	c.Uint64(&a.seat)
 	c.Span(&a.lease)
 	c.Duration(&a.at)
 }
 
+func (a *ask) rareFields(c *codec.Codec) {
+	c.Bool(&a.invites)
+	c.Uint64(&a.seat)
+}
+
 func (c *Court) send(s *link.Session, a ask) {
 	c.codec.StartWriting(nil)
-	if a.fields(&c.codec); a.invites {
-		c.codec.Bool(&a.invites)
+	if a.fields(&c.codec); a.invites || a.seat != 0 {
+		a.rareFields(&c.codec)
 	}
 	s.SendToCourt(c.codec.Rest())
 }
@@ -127,8 +132,9 @@ func (c *Court) send(s *link.Session, a ask) {
 func (c *Court) Take(s *link.Session, message []byte, now clock.Time) {
 	var a ask
 	c.codec.StartReading(message)
-	a.fields(&c.codec)
-	a.invites = len(c.codec.Rest()) > 0
+	if a.fields(&c.codec); len(c.codec.Rest()) > 0 {
+		a.rareFields(&c.codec)
+	}
 	switch {
 	case c.codec.Err() != nil:
 	case a.vouched:
