@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -16,20 +15,6 @@ import (
 	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/sys/clock"
 )
-
-// maxWaiting bounds Directory.waiting. When it is full it is emptied, which only delays reaping.
-const maxWaiting = 1024
-
-// errReaped means that the claim should be tried again at once.
-var errReaped = errors.New("the name has just become free")
-
-// sighting is a heartbeat that stood in a claim's way, and for how long it has not changed.
-type sighting struct {
-	key      string
-	revision int64
-	stood    stopwatch
-	nextTick clock.Time
-}
 
 // Claim implements [directory.Directory]. The first claim in a new directory takes one lease.
 // Claims that keep finding the same silent holder remove it after its lease, so they need no reaper.
@@ -59,14 +44,11 @@ func (d *Directory) Claim(ctx context.Context, record directory.Record) (directo
 }
 
 func (d *Directory) tryClaim(ctx context.Context, record directory.Record, keptForUs bool) (*lease, error) {
-	if err := d.glance(ctx, record.Name); err != nil {
+	if err := d.lookFirst(ctx, record.Name); err != nil {
 		return nil, err
 	}
 	era, err := d.enterOpen(ctx)
 	if err != nil {
-		return nil, err
-	}
-	if err := d.lookFirst(ctx, era, record.Name); err != nil {
 		return nil, err
 	}
 	token := rand.Text()[:16]
@@ -129,52 +111,6 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record, keptF
 	return d.startLease(ctx, held, record, token, sent), nil
 }
 
-// glance answers with one read if a name that was held a moment ago still is. Whoever waits for a name
-// asks often, and a write each time would cost every member a flush.
-func (d *Directory) glance(ctx context.Context, name string) error {
-	d.mu.Lock()
-	seen := d.waiting[name]
-	recent := seen != nil && clock.Now() < seen.nextTick
-	d.mu.Unlock()
-	if !recent {
-		return nil
-	}
-	reply, err := d.pool.txn(ctx, txn.If().Then(txn.Get(seen.key)))
-	if err == nil && txn.One(reply, 0) != nil {
-		return d.heldBy(seen.key)
-	}
-	return err
-}
-
-// heldBy returns the error of a claim that has run into a heartbeat.
-func (d *Directory) heldBy(beat string) error {
-	if strings.HasSuffix(beat, markedSuffix) {
-		return &directory.ReservedError{Guest: jury.GuestName(d.keys.nameOfBeat(beat), d.era.Load().Incarnation, juryKey(beat))}
-	}
-	return directory.ErrHeld
-}
-
-// lookFirst keeps a client from sending a claim for a name that it knows to be held. A late try of
-// that claim could take the name just as it came free, for a lease that nobody would renew.
-func (d *Directory) lookFirst(ctx context.Context, era *era, name string) error {
-	d.mu.Lock()
-	wasHeld := d.waiting[name] != nil
-	d.mu.Unlock()
-	if !wasHeld {
-		return nil
-	}
-	sent := clock.Now()
-	// Only a put shows that a holder could have renewed. A full store still takes everything else.
-	reply, err := d.write(ctx, era, txn.If().Then(txn.GetAll(d.keys.beat(name, "")), txn.Put(d.keys.probe(), nil)))
-	if err != nil {
-		return err
-	}
-	if found := d.beatOf(name, txn.All(reply, 0)); found != nil {
-		return d.outwait(ctx, era, found, sent)
-	}
-	return nil
-}
-
 // beatOf skips the heartbeats of longer names that happen to contain the separator.
 func (d *Directory) beatOf(name string, beats []*mvccpb.KeyValue) *mvccpb.KeyValue {
 	for _, beat := range beats {
@@ -183,40 +119,4 @@ func (d *Directory) beatOf(name string, beats []*mvccpb.KeyValue) *mvccpb.KeyVal
 		}
 	}
 	return nil
-}
-
-// outwait notes the heartbeat that a claim ran into, and reaps it if it has stood for its lease.
-func (d *Directory) outwait(ctx context.Context, era *era, beat *mvccpb.KeyValue, asked clock.Time) error {
-	key := string(beat.Key)
-	name := d.keys.nameOfBeat(key)
-	lease := decodeBeat(beat.Value).lease
-
-	d.mu.Lock()
-	seen := d.waiting[name]
-	if seen == nil || seen.key != key || seen.revision != beat.ModRevision || wasOutage(asked) {
-		if len(d.waiting) >= maxWaiting {
-			clear(d.waiting)
-		}
-		seen = &sighting{key: key, revision: beat.ModRevision}
-		d.waiting[name] = seen
-	}
-	now := clock.Now()
-	left := lease - seen.stood.tick(asked, now)
-	seen.nextTick = now + min(left, pulseInterval)
-	if strings.HasSuffix(key, markedSuffix) { // after a restart of everything, a whole fleet waits for such names
-		seen.nextTick = now + left
-	}
-	d.mu.Unlock()
-
-	if left > 0 {
-		return d.heldBy(key)
-	}
-	ends, err := d.endsOf(ctx, []*mvccpb.KeyValue{beat})
-	if err != nil {
-		return err
-	}
-	if _, err := d.write(ctx, era, ends); err != nil {
-		return err
-	}
-	return errReaped
 }

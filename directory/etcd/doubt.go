@@ -106,32 +106,59 @@ func (d *Directory) ownJurors() (ids []uint64, leased bool) {
 	return ids, leased
 }
 
-// answerDoubt tries to store what this client's jurors can add to a doubt, if anything. The caller must then read it again.
-func (d *Directory) answerDoubt(ctx context.Context, present *era, stored *mvccpb.KeyValue) (tried bool, err error) {
+// answerDoubt stores the word of this client's jurors, and ends the doubt if that settles it. If it has tried to end the
+// doubt or the era, the caller must read them again.
+func (d *Directory) answerDoubt(ctx context.Context, present *era, raisedAt int64, stored *mvccpb.KeyValue) (tried bool, err error) {
 	doubt, err := decodeDoubt(stored)
 	if stored == nil || err != nil {
 		return false, err
 	}
 	jurors, leased := d.ownJurors()
-	news, mayHaveSlept := doubt.Hear(jurors), !leased
-	if f := d.folder.Load(); f != nil {
+	var exited []uint64
+	f := d.folder.Load()
+	if f != nil {
 		if seen := f.seen[present.Incarnation]; stored.CreateRevision <= seen {
 			return true, d.endOldCopy(ctx, present, stored.CreateRevision, seen)
 		}
-		if doubt.Hear(f.exited) || len(doubt.Listed) == 0 {
-			news, mayHaveSlept = true, false
-		}
+		exited = f.exited
 	}
-	if !news {
+	ctx = relay.AsCheck(ctx) // it must not wait behind the claims that wait for it
+	stands := txn.If(d.during(present), txn.CreatedAt(d.keys.doubt(), stored.CreateRevision))
+	awaited := doubt.Awaited(slices.Concat(jurors, exited))
+	if len(awaited) > 0 {
+		if doubt, err = d.storeAnswers(ctx, stands, d.keys.answers(raisedAt), doubt, awaited); err != nil {
+			return false, err
+		}
+	} else if f == nil || len(doubt.Listed) > 0 {
 		return false, nil
 	}
-	change := txn.Put(d.keys.doubt(), encode(doubt))
-	if doubt.Settled(mayHaveSlept) {
-		change = txn.Delete(d.keys.doubt())
+	knowsOfExit := slices.ContainsFunc(awaited, func(id uint64) bool { return slices.Contains(exited, id) })
+	if !doubt.Settled(!leased && !knowsOfExit) {
+		return false, nil
 	}
-	unchanged := txn.If(d.during(present), txn.WrittenAt(d.keys.doubt(), stored.ModRevision))
-	_, err = d.pool.txn(ctx, unchanged.Then(change))
+	_, err = d.pool.txn(ctx, stands.Then(txn.Delete(d.keys.doubt()), txn.DeleteAll(d.keys.allAnswers())))
 	return true, err
+}
+
+// storeAnswers returns a doubt with all answers so far. Each has a key of its own: a whole fleet's gateways answer at
+// once, and on one key all but one would have to try again.
+func (d *Directory) storeAnswers(ctx context.Context, stands txn.Builder, prefix string, doubt quiet.Doubt, jurors []uint64) (quiet.Doubt, error) {
+	for puts := []txn.Op(nil); ; {
+		reply, err := d.pool.txn(ctx, stands.Then(append(puts, txn.GetKeys(prefix))...))
+		if err != nil || !reply.Succeeded {
+			return doubt, err
+		}
+		for _, answer := range txn.All(reply, len(puts)) {
+			doubt.Hear(decodeID(strings.TrimPrefix(string(answer.Key), prefix)))
+		}
+		puts = nil
+		for _, id := range doubt.Awaited(jurors) {
+			puts = append(puts, txn.Put(prefix+encodeID(id), nil))
+		}
+		if puts = puts[:min(len(puts), maxReaped)]; len(puts) == 0 {
+			return doubt, nil
+		}
+	}
 }
 
 // trustsRenewal reports whether a renewal shows that the name has had no other holder.

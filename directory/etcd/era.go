@@ -15,6 +15,7 @@ import (
 
 	"fernhollow.example/baton/directory/etcd/internal/format"
 	"fernhollow.example/baton/directory/etcd/internal/quiet"
+	"fernhollow.example/baton/directory/etcd/internal/relay"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/internal/sys/clock"
 )
@@ -85,10 +86,10 @@ func (d *Directory) tryEnter(ctx context.Context, lease time.Duration) (_ *era, 
 	}
 	if found.quiet != nil && quietTime(found.quiet) < lease {
 		// The wipe took all record of how long leases were, so each client speaks for those that it knows.
-		_, err := d.pool.txn(ctx, txn.If(txn.WrittenAt(d.keys.quiet(), found.quiet.ModRevision)).Then(d.putQuiet(lease)))
+		_, err := d.pool.txn(relay.AsCheck(ctx), txn.If(txn.WrittenAt(d.keys.quiet(), found.quiet.ModRevision)).Then(d.putQuiet(lease)))
 		return nil, found, err
 	}
-	if tried, err := d.answerDoubt(ctx, present, found.doubt); tried || err != nil {
+	if tried, err := d.answerDoubt(ctx, present, format.ModRevision, found.doubt); tried || err != nil {
 		return nil, found, err
 	}
 	d.noteReached(present, reply.Header.Revision, found.doubt != nil)
@@ -130,7 +131,7 @@ func (d *Directory) enterOpen(ctx context.Context) (*era, error) {
 			continue
 		}
 		open := txn.If(d.during(era), txn.WrittenAt(d.keys.quiet(), quiet.ModRevision)).Then(txn.Delete(d.keys.quiet()))
-		if _, err := d.pool.txn(ctx, open); err != nil {
+		if _, err := d.pool.txn(relay.AsCheck(ctx), open); err != nil { // or the whole crowd would queue to do the same
 			return nil, err
 		}
 	}

@@ -20,7 +20,8 @@ import (
 //	format            a format.Stored
 //	quiet             a duration; exists while a new or restarted directory grants nothing
 //	pulse             the id of the reaper on duty, rewritten every 400 ms
-//	probe             empty; rewritten by those who wait for a name, and by watchers while nobody renews
+//	probe             empty; rewritten by watchers while nobody renews
+//	probe/NUMBER      the same, for those who wait for a name
 //	silence           a duration; exists while the members' reaper hears from no node
 //	closed            as a heartbeat; exists while a directory that has forgotten waits for the jurors from before
 //	closed-all        the same, under the default prefix; a directory that begins meanwhile, under any prefix, is closed
@@ -39,6 +40,7 @@ import (
 //	  ...TOKEN.KEY    one that has replaced it; with a jury, "RIDEOUT LOAD LEASE JUROR,JUROR"
 //	  ...KEY.marked   what the reaper leaves of one with a jury. Nobody renews it, and its lease is the ride-out time
 //	acks/TOKEN.KEY.marked/JUROR  empty; an acknowledgement of that mark
+//	acks/doubt/REVISION/JUROR    empty; an answer to the doubt that was raised at that revision
 //
 // A reaper that knows no juries reads only a heartbeat's first two numbers, and so waits long enough.
 //
@@ -75,6 +77,10 @@ func tokenOf(beat string) string { return beat[strings.LastIndexByte(beat, '#')+
 
 // acks is the start of the acknowledgements' keys for all heartbeats with a prefix.
 func (k keys) acks(beat string) string { return string(k) + "acks/" + tokenOf(beat) }
+
+// answers is the start of the keys of the jurors' answers to a doubt. Each member that resumes raises that anew.
+func (k keys) answers(raisedAt int64) string { return fmt.Sprintf("%s%d/", k.allAnswers(), raisedAt) }
+func (k keys) allAnswers() string            { return string(k) + "acks/doubt/" }
 
 // juryKey returns the number in a heartbeat's key that jurors vouch for, or 0.
 func juryKey(beat string) uint64 {

@@ -271,8 +271,17 @@ func (w *watch) probe(ctx context.Context, member *endpoint, stream pb.Watch_Wat
 		case time.Since(since) > maxLag+2*latency:
 			return errors.New("the stream has stopped")
 		}
+		var doubt *mvccpb.KeyValue
+		if mayDoubt {
+			doubt = txn.One(reply, len(reads)-1)
+		}
 		if known := w.dir.era.Load(); known != nil && bytes.Equal(known.format, format) {
-			w.dir.noteReached(known, reply.Header.Revision, mayDoubt && txn.One(reply, len(reads)-1) != nil)
+			w.dir.noteReached(known, reply.Header.Revision, doubt != nil)
+		}
+		if doubt != nil { // the last answer may be of a juror that could not end it
+			entering, cancel := context.WithTimeout(relay.AsCheck(ctx), probeTimeout(latency))
+			_, _, _ = w.dir.enter(entering, 0) // the next probe tries again
+			cancel()
 		}
 		progress := &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}
 		if err := stream.Send(&pb.WatchRequest{RequestUnion: progress}); err != nil {

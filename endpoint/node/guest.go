@@ -21,12 +21,13 @@ const (
 	maxGuestWait = 10 * time.Second
 )
 
-func (n *Node) claimOrVisit(ctx context.Context, name string, leaves func(present string) bool) error {
+func (n *Node) claimOrVisit(ctx context.Context, v *vigil, leaves func(present string) bool) error {
+	name := v.name
 	err := n.tryClaim(ctx, name, leaves)
 	if !n.config.Reclaim || n.Epoch() != (directory.Epoch{}) {
 		return err
 	}
-	for began := clock.Now(); guestName(err) != "" && clock.Now()-began < verdictTime && n.sleep(ctx, claimEvery); {
+	for end := clock.Now() + verdictTime; guestName(err) != "" && clock.Now() < end && v.await(end-clock.Now(), claimEvery); {
 		err = n.tryClaim(ctx, name, leaves)
 	}
 	for guestName(err) != "" { // an earlier guest's name may be reserved in its turn
@@ -89,8 +90,13 @@ func guestName(err error) string {
 
 // awaitName claims a name, ever more rarely, for as long as this instance is a guest.
 func (n *Node) awaitName(name, guest string) {
-	began, instance := clock.Now(), n.instance()
-	for n.sleep(n.ctx, min(claimEvery+(clock.Now()-began)/10, maxGuestWait)) {
+	began, instance, v := clock.Now(), n.instance(), n.newVigil(n.ctx, name)
+	defer v.end()
+	for {
+		waited := clock.Now() - began
+		if !v.await(min(guestLookEvery+waited/2, maxGuestWait), min(claimEvery+waited/10, maxGuestWait)) {
+			return
+		}
 		waits := false
 		n.Inspect(func(clock.Time) { waits = n.name == guest && n.links.Instance() == instance && !n.leaving })
 		if !waits {

@@ -34,11 +34,15 @@ type home interface {
 
 // homeOf returns nil for a directory that is none, and wraps none.
 func homeOf(d directory.Directory) home {
-	if wrapper, ok := d.(interface{ Unwrap() directory.Directory }); ok {
-		return homeOf(wrapper.Unwrap())
-	}
-	found, _ := d.(home)
+	found, _ := unwrap(d).(home)
 	return found
+}
+
+func unwrap(d directory.Directory) directory.Directory {
+	if wrapper, ok := d.(interface{ Unwrap() directory.Directory }); ok {
+		return unwrap(wrapper.Unwrap())
+	}
+	return d
 }
 
 // BringAlong tells the holders of a directory at another location of this node's, for as long as that waits for

@@ -30,7 +30,9 @@ var (
 // new one, and gives up the old once no peer can be relying on it. If it has none, and the name is
 // only reserved, a node that may reclaim serves as a guest until it gets the name.
 func (n *Node) TryClaim(ctx context.Context, name string) error {
-	return n.claimOrVisit(ctx, name, anyName)
+	v := n.newVigil(ctx, name)
+	defer v.end()
+	return n.claimOrVisit(ctx, v, anyName)
 }
 
 func anyName(string) bool { return true }
@@ -123,23 +125,34 @@ func (n *Node) Incarnation() uint64 { return n.incarnation.Load() }
 
 // Claim takes a name, once it is free.
 func (n *Node) Claim(ctx context.Context, name string) error {
-	return n.claimWhenFree(ctx, name, func() error { return nil })
+	return n.claimWhenFree(ctx, name, nil)
 }
 
+// claimWhenFree calls held, which may be nil, after each refusal.
 func (n *Node) claimWhenFree(ctx context.Context, name string, held func() error) error {
-	for tries := 1; ; tries++ {
-		if err := n.TryClaim(ctx, name); !errors.Is(err, directory.ErrHeld) {
+	v := n.newVigil(ctx, name)
+	defer v.end()
+	for warnAt := clock.Now() + 8*directory.DefaultLease; ; { // longer than a usual drain
+		if err := n.claimOrVisit(ctx, v, anyName); !errors.Is(err, directory.ErrHeld) {
 			return err
 		}
-		if tries == int(8*directory.DefaultLease/claimEvery) { // longer than a usual drain
+		if clock.Now() > warnAt {
+			warnAt = clock.Never
 			n.config.Logger.Warn("waiting for a name that another process holds", "name", name)
 		}
 		n.listGuest(ctx, name)
 		n.tellHolder(ctx, name)
-		if err := held(); err != nil {
-			return err
+		pause := lookEvery
+		if n.Visits() {
+			pause = guestLookEvery
 		}
-		if !n.sleep(ctx, claimEvery) {
+		if held != nil {
+			if err := held(); err != nil {
+				return err
+			}
+			pause = claimEvery
+		}
+		if !v.await(pause, claimEvery) {
 			return errors.Join(ctx.Err(), context.Cause(n.ctx))
 		}
 	}
@@ -267,8 +280,10 @@ func (n *Node) regain(lost directory.Lease) {
 
 // reclaim tries until it has the name or another process does, since stopping would fail the node's work.
 func (n *Node) reclaim(name string) error {
+	v := n.newVigil(n.ctx, name)
+	defer v.end()
 	for {
-		err := n.claimOrVisit(n.ctx, name, noName)
+		err := n.claimOrVisit(n.ctx, v, noName)
 		if err == nil || errors.Is(err, directory.ErrHeld) || !n.sleep(n.ctx, reclaimEvery) {
 			return err
 		}

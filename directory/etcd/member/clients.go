@@ -104,7 +104,7 @@ func (m *Member) sendClientsTo(ctx context.Context, rpc *grpc.Server) (run func(
 // interceptor takes transactions through the gate, alone or in batches, and offers the relay with each reply. It also
 // keeps calls from a server that has been removed from the directory, since etcd would panic.
 func (m *Member) interceptor(s *server) grpc.UnaryServerInterceptor {
-	claims := &batcher{admit: func() (func(), error) { return m.gate.beforeCall(s.running, s) }}
+	claims := &batcher{admit: func() (func(), error) { return m.gate.beforeClaims(s) }}
 	checks := &batcher{}
 	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
 		if err := grpc.SetHeader(ctx, relay.Offer()); err != nil {

@@ -11,8 +11,8 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// maxCalls is how many listings and batches of claims of one member can be ahead of a renewal.
-const maxCalls = 4
+// maxCalls is how many listings of one member can be ahead of a renewal, and maxBatches the same for batches of claims.
+const maxCalls, maxBatches = 3, 2
 
 // gate puts renewals before connections, claims and listings.
 //
@@ -21,7 +21,7 @@ const maxCalls = 4
 // do. Renewals do not pass it. What waits costs no CPU, and leaves its line when its client gives up.
 type gate struct {
 	// Each kind of work has a line, so that a crowd of one kind holds up no other.
-	handshakes, glances, calls line
+	handshakes, glances, calls, claims line
 	// Those of operators, who need an answer most when there is a crowd.
 	observerHandshakes, observerCalls line
 	// Handshakes with no pass, of gRPC and of the rest.
@@ -40,7 +40,8 @@ func newGate() (*gate, error) {
 	alarm, err := clock.NewAlarm()
 	return &gate{
 		handshakes: make(line, 1), strangeHandshakes: make(line, 1), strangeRenewals: make(line, 1),
-		glances: make(line, 1), calls: make(line, maxCalls), observerHandshakes: make(line, 1), observerCalls: make(line, 1), alarm: alarm,
+		glances: make(line, 1), calls: make(line, maxCalls), claims: make(line, maxBatches),
+		observerHandshakes: make(line, 1), observerCalls: make(line, 1), alarm: alarm,
 	}, err
 }
 
@@ -96,10 +97,18 @@ func (g *gate) beforeGlance(ctx context.Context) error {
 
 // beforeCall holds up any other transaction, and returns what to call after it.
 func (g *gate) beforeCall(ctx context.Context, s *server) (done func(), err error) {
-	own := g.calls
 	if relay.IsObserver(ctx) {
-		own = g.observerCalls
+		return g.keepPlace(ctx, s, g.observerCalls)
 	}
+	return g.keepPlace(ctx, s, g.calls)
+}
+
+// beforeClaims is the same for a batch. Among single calls it would get one turn, however many claims it has.
+func (g *gate) beforeClaims(s *server) (done func(), err error) {
+	return g.keepPlace(s.running, s, g.claims)
+}
+
+func (g *gate) keepPlace(ctx context.Context, s *server, own line) (done func(), err error) {
 	if err := g.enter(ctx, own); err != nil {
 		return nil, err
 	}

@@ -23,20 +23,18 @@ type Doubt struct {
 	// ID is random, and keeps this doubt's guests apart from any that the disks have forgotten.
 	ID uint64 `json:"id"`
 	// Listed are the jurors on the disks. Those that are Done have seen nothing newer, or have exited.
-	// If none is listed, any juror may answer.
+	// If none is listed, any juror may answer. Only earlier releases store Done here, and not in a key for each juror.
 	Listed []uint64 `json:"listed"`
 	Done   []uint64 `json:"done"`
 }
 
-// Hear takes some jurors' word, and reports whether any of it was awaited.
-func (d *Doubt) Hear(jurors []uint64) (news bool) {
-	for _, id := range jurors {
-		if slices.Contains(d.Listed, id) && !slices.Contains(d.Done, id) {
-			d.Done, news = append(d.Done, id), true
-		}
-	}
-	return news
+// Awaited returns those of some jurors whose word is missing, each once.
+func (d *Doubt) Awaited(jurors []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(d.Listed), func(id uint64) bool { return !slices.Contains(jurors, id) || slices.Contains(d.Done, id) })
 }
+
+// Hear takes a juror's word.
+func (d *Doubt) Hear(juror uint64) { d.Done = append(d.Done, d.Awaited([]uint64{juror})...) }
 
 // Settled reports whether most jurors are done, or there are none. Half will do, as half a jury frees a name,
 // unless they may all have slept since the disks were copied.
