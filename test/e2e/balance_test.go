@@ -29,10 +29,15 @@ func post(t *testing.T, url, body string) int {
 // burst sends requests all at once, as a client that never retries would, and expects every one to complete.
 func burst(t *testing.T, url string, count int) {
 	t.Helper()
+	burstOf(t, url, count, "")
+}
+
+func burstOf(t *testing.T, url string, count int, text string) {
+	t.Helper()
 	var all sync.WaitGroup
 	for i := range count {
 		all.Go(func() {
-			if code := post(t, url, fmt.Sprintf(`{"model": "fake", "prompt": "burst %d", "max_tokens": 10}`, i)); code != http.StatusOK {
+			if code := post(t, url, fmt.Sprintf(`{"model": "fake", "prompt": "burst %d%s", "max_tokens": 10}`, i, text)); code != http.StatusOK {
 				t.Errorf("request %d to %s got %d", i, url, code)
 			}
 		})
@@ -54,12 +59,23 @@ func TestABurstWaitsForRoomAndIsServed(t *testing.T) {
 	}
 }
 
+// Each prompt takes 0.4 s of sleep. So together they take longer than admission's usual limit and the default wait.
+func TestASmallBurstOnASlowFleetIsServedByDefault(t *testing.T) {
+	begin(t)
+	f := newFleet(t)
+	slow := []string{"--stages=1", "--work=1", "--state-bytes=32", "--call-cost=100ms"}
+	f.node("stage", append(slow, "--stage=0")...)
+	_, gateway := f.node("gateway", slices.Concat(slow, calm, []string{"--http=127.0.0.1:0"})...)
+	awaitReady(t, gateway.URL)
+	burstOf(t, gateway.URL, 16, strings.Repeat("x", 8000))
+}
+
 // The stages' costs are sleeps, so they are the same on any host. Twelve processes give the same counts if those are measured a quarter off.
 func TestAPoolSpreadsOutByCost(t *testing.T) {
 	begin(t)
 	f := newFleet(t)
 	uneven := []string{"--stages=4", "--work=1", "--call-cost=25ms", "--heavy-stage=2", "--heavy-factor=4", "--step-delay=0"}
-	_, gateway := f.node("gateway", slices.Concat(uneven, calm, []string{"--queue-time=1m"})...)
+	_, gateway := f.node("gateway", slices.Concat(uneven, calm, []string{"--http=127.0.0.1:0", "--queue-time=1m"})...)
 	for range 12 {
 		background(t, slices.Concat([]string{"stage"}, f.flags, uneven)...)
 	}
@@ -92,16 +108,25 @@ func TestEachStageHasItsOwnNeed(t *testing.T) {
 	}
 }
 
-// If one choice waited for room, the others would run to their ends and be billed, though the request may then be refused.
-func TestSeveralChoicesDoNotWaitForRoom(t *testing.T) {
-	r := newRig(t, shape{replicas: 1, gatewayFlags: []string{"--max-generations=1", "--queue-time=1m"}})
-	url := r.cluster.URLs()[0]
-	running := open(t, newClient(t, []string{url}, expectations{}), "fills it", endless)
+// A choice that ran before another was refused would be billed.
+func TestChoicesAreAdmittedTogether(t *testing.T) {
+	r := newRig(t, shape{replicas: 1, gatewayFlags: []string{"--max-generations=4", "--queue-time=0", calm[0]}})
+	direct := r.cluster.URLs()[0]
+	proxy := background(t, "proxy", "--http=127.0.0.1:0", "--log-level=debug", direct)
+	proxy.awaitOutput("a gateway answers")
+	running := open(t, newClient(t, []string{direct}, expectations{}), "takes one place", endless)
 	defer running.Close()
-	if code := post(t, url, `{"model": "fake", "prompt": "hi", "n": 2}`); code != http.StatusTooManyRequests {
-		t.Errorf("got %d, want 429", code)
+	for _, url := range []string{direct, regexp.MustCompile(`base_url=(\S+)/v1`).FindStringSubmatch(proxy.output())[1]} {
+		for _, stream := range []bool{false, true} {
+			if code := post(t, url, fmt.Sprintf(`{"model": "fake", "prompt": "hi", "n": 4, "stream": %t}`, stream)); code != http.StatusTooManyRequests {
+				t.Errorf("%s gave %d, want 429", url, code)
+			}
+		}
 	}
-	if _, metrics := get(t, url+"/metrics", ""); !strings.Contains(metrics, "\nbaton_gateway_queued_total 0\n") {
-		t.Errorf("a choice has waited:\n%s", metrics)
+	if _, metrics := get(t, direct+"/metrics", ""); !strings.Contains(metrics, "\nbaton_gateway_accepted_total 1\n") {
+		t.Errorf("a choice of a refused request was accepted:\n%s", metrics)
+	}
+	if code := post(t, direct, `{"model": "fake", "prompt": "hi", "n": 3}`); code != http.StatusOK {
+		t.Errorf("three choices got %d, want 200", code)
 	}
 }

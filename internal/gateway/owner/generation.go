@@ -60,10 +60,15 @@ type Request struct {
 	Stops bool
 	// Resumed means that the cluster has accepted this work before, so it is not refused for load.
 	Resumed bool
+	// Siblings is the number of further choices to admit with it. IsSibling marks such a one, which no load refuses.
+	Siblings  int
+	IsSibling bool
 	// Patient means that the caller would offer it again in a moment, once more has been measured.
 	Patient bool
 	// MayQueue means that the caller will wait for room and offer it again, so a refusal for load does not count as one.
 	MayQueue bool
+	// Queued means that it has been waiting, and so would rather have a late first token than a refusal.
+	Queued bool
 	// Client says who asks. Clients never share state, and under overload they share the cluster by Weight.
 	Client string
 	Weight float64
