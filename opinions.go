@@ -17,23 +17,24 @@ const (
 	publishTimeout  = 2 * time.Second
 )
 
-// publishOpinions keeps the stages that the gateway cannot use, and its needs, in its note in the directory, and its cell
+// publishOpinions keeps the stages that the gateway cannot use, and its needs, in its note in the directory, and its scope
 // in its record, until it stops. `baton status` reads them there, so it needs to reach no node.
 func (g *Gateway) publishOpinions() {
 	n := g.process.Node
 	var settler opinion.Settler
 	var noted note
 	var needs []roster.Need
-	var own, published roster.Info
+	var own, published roster.Scope
+	var serial uint64
 	for ticks := time.Tick(opinionInterval); ; {
 		select {
 		case <-n.Context().Done():
 			return
 		case <-ticks:
 		}
-		if n.Inspect(func(clock.Time) { own.Cell, own.Deal = g.owner.Cell(), g.owner.Deal() }); own != published {
+		if n.Inspect(func(clock.Time) { own, serial = g.owner.Scope(), g.owner.Dealt().Serial }); own != published {
 			published = own
-			if g.publish(n.Context(), func(info *roster.Info) { info.Cell, info.Deal = own.Cell, own.Deal }) != nil {
+			if g.publish(n.Context(), func(info *roster.Info) { info.Scope, info.Serial = own, serial }) != nil {
 				published.Cell = -1 // the write may or may not have happened
 			}
 		}

@@ -85,21 +85,55 @@ func TestWaitingForAReservedNameOnlyReads(t *testing.T) {
 		return reserved
 	}
 	conformance.Eventually(t, "the name is reserved", isReserved)
-	store := b.store(b.members[0].ClientAddress)
-	probes := func() int64 {
-		reply, err := store.Txn(t.Context(), txn.If().Then(txn.Get(etcd.DefaultPrefix+"probe")))
-		b.must(err)
-		return txn.One(reply, 0).GetVersion()
-	}
-	before := probes()
+	before := b.ticks()
 	for range 3 {
 		if time.Sleep(lease / 4); !isReserved() {
 			t.Fatal("the name is no longer reserved")
 		}
 	}
-	if after := probes(); before == 0 || after != before {
+	if after := b.ticks(); before == 0 || after != before {
 		t.Errorf("the waiter had written %d times, and then %d", before, after)
 	}
+}
+
+// ticks counts the writes of those who have waited for names.
+func (b bed) ticks() (count int64) {
+	reply, err := b.store(b.members[0].ClientAddress).Txn(b.Context(), txn.If().Then(txn.GetAll(etcd.DefaultPrefix+"probe/")))
+	b.must(err)
+	for _, probe := range txn.All(reply, 0) {
+		count += probe.Version
+	}
+	return count
+}
+
+// The members' reaper hears the other writer, so it times the holder.
+func TestAWaiterLeavesTheHolderToTheReaperAndHearsOfItsEnd(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	holder, waiter, store := b.open(etcd.Config{}), b.open(etcd.Config{}), b.store(b.members[0].ClientAddress)
+	held, err := holder.Claim(t.Context(), directory.Record{Name: "a"})
+	b.must(err)
+	isHeld := func() bool {
+		_, err := store.Txn(t.Context(), txn.If().Then(txn.Put("other", nil)))
+		b.must(err)
+		_, err = waiter.Claim(t.Context(), directory.Record{Name: "a"})
+		return errors.Is(err, directory.ErrHeld)
+	}
+	isHeld()
+	for range 4 {
+		if time.Sleep(lease / 4); !isHeld() {
+			t.Fatal("the name is not held")
+		}
+	}
+	if ticks := b.ticks(); ticks > 1 { // its first look has nothing to compare with
+		t.Errorf("the waiter has written %d times", ticks)
+	}
+	var notices atomic.Int64
+	go holder.Notify(t.Context(), "a", func() { notices.Add(1) }) // this client times no holder
+	conformance.Eventually(t, "the watch begins", func() bool { return notices.Load() > 0 })
+	before := notices.Load()
+	b.must(held.Release(t.Context()))
+	conformance.Eventually(t, "it tells of the release", func() bool { return notices.Load() > before })
 }
 
 // silent is a store that answers nothing, and counts what it is asked.

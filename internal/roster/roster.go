@@ -60,10 +60,9 @@ type Info struct {
 	Series uint32 `json:"series,omitempty"`
 	// Salt is that of a gateway's tickets, if it is from an earlier incarnation of the directory.
 	Salt uint64 `json:"salt,omitempty"`
-	// Cell is the one whose stages a gateway uses, counting from 1. It is 0 in a fleet that is not divided.
-	Cell int `json:"cell,omitempty"`
-	// Deal is the same at two gateways that have divided the fleet alike.
-	Deal uint32 `json:"deal,omitempty"`
+	// Scope is a gateway's, as it was under the deal with the number Serial. Both are zero until it has published one.
+	Scope
+	Serial uint64 `json:"serial,omitempty"`
 	// Opinions are in the record only of a gateway of ea9b975e. Use OpinionsOf.
 	Opinions *Opinions `json:"opinions,omitempty"`
 }

@@ -34,8 +34,6 @@ const (
 	byReplica = -1
 	// maxCells is far more than a directory's nodes can fill.
 	maxCells = 1 << 14
-	// ownersPerGateway bounds Deal.Owners. It is enough for all gateways to restart twice in a row.
-	ownersPerGateway = 3
 )
 
 // Deal says which cell each stage and gateway is in. It never changes once it is made. The zero Deal has one cell.
@@ -52,17 +50,8 @@ type Deal struct {
 	Fleet uint64 `json:"fleet,omitempty"`
 	// Seats has the cell of each gateway, machine or replica, by a hash of its name.
 	Seats map[uint32]int `json:"seats,omitempty"`
-	// Owners are the latest gateways that have gone by this ID, oldest first. They tell a gateway that starts after
-	// one of them has ended where that one's streams have their state. It would otherwise dial every cell to look.
-	Owners []Owner `json:"owners,omitempty"`
 
 	sum uint32 // of the bytes that it was decoded from
-}
-
-// Owner is a gateway's process, as a cursor names it.
-type Owner struct {
-	Series uint32 `json:"series"`
-	Cell   int    `json:"cell"`
 }
 
 // Decode reads a stored deal. No bytes are the zero Deal.
@@ -76,9 +65,6 @@ func Decode(stored []byte) (deal Deal, err error) {
 	valid := (deal.ID != 0) == (deal.Cells > 1) && deal.Cells >= 0 && deal.Cells <= maxCells
 	for _, cell := range deal.Seats {
 		valid = valid && cell >= byReplica && cell < deal.Cells
-	}
-	for _, owner := range deal.Owners {
-		valid = valid && owner.Cell >= 0 && owner.Cell < deal.Cells
 	}
 	if !valid {
 		return Deal{}, errors.New("a deal of cells names a cell that cannot exist")

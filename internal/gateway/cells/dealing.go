@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/fnv"
 	"math"
-	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/sys/clock"
@@ -16,7 +15,7 @@ import (
 //   - Any gateway does at once if there are enough stages for another cell, or if it has no seat itself. While a new
 //     fleet's stages are pouring in, it waits for the last of them.
 //   - Only the oldest gateway evens the cells out or makes them fewer, once the fleet is still. It remembers best who has
-//     left, and so may return. It also enters new gateways among the deal's Owners.
+//     left, and so may return.
 
 // SettleTime is how long the directory must be still before a changed fleet is evened out. That waits for at most maxUnsettled.
 const SettleTime, maxUnsettled = 5 * time.Second, time.Minute
@@ -140,29 +139,13 @@ func (l *Layout) Draft(self *Process, now clock.Time) *Draft {
 		if d.next.Limited, d.next.Fleet, d.next.Seats = limited, l.fleet, nil; count < l.Count() {
 			d.next.Cells, d.next.ID = count, 0
 		}
-	case len(l.newOwners()) > 0:
-		d.onlyNewcomers = true
 	default:
 		return nil
 	}
-	owners := slices.Concat(l.deal.Owners, l.newOwners())
-	d.next.Owners = owners[max(len(owners)-ownersPerGateway*l.byRole[gatewayRole], 0):]
 	for _, m := range l.members {
 		d.members = append(d.members, *m)
 	}
 	return d
-}
-
-// newOwners returns the gateways that say that they go by the deal, and that it does not name yet.
-func (l *Layout) newOwners() (owners []Owner) {
-	for cell, c := range l.cells {
-		for _, p := range c.gateways {
-			if p.Info.Deal == l.deal.ID && p.Info.Cell == cell+1 && l.owners[p.Info.Series] == nil {
-				owners = append(owners, Owner{p.Info.Series, cell})
-			}
-		}
-	}
-	return owners
 }
 
 // isUneven is false for a small fleet, whatever comes and goes. So that never stores a deal.

@@ -74,7 +74,6 @@ func (d *Draft) Deal() Deal {
 		left = slices.Delete(left, i, i+1)
 	}
 	if moved || next.ID == 0 {
-		next.Owners = nil
 		next.ID = crc32.ChecksumIEEE(next.Encode()) | 1
 	}
 	return next

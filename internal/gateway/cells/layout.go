@@ -76,8 +76,7 @@ type Layout struct {
 	deal     Deal
 	previous previous
 	cells    []cell
-	owners   map[uint32]*Process // those of the deal and of the previous one, with only their cells
-	changed  bool                // the deal or a cell's gateways, since the last Update
+	changed  bool // the deal or a cell's gateways, since the last Update
 	dealing
 }
 
@@ -99,13 +98,6 @@ func (l *Layout) SetDeal(deal Deal, now clock.Time) {
 	l.stirredAt, l.dealBy = now, now+maxUnsettled
 	for i := range l.cells {
 		l.cells[i] = cell{stages: map[*Process]struct{}{}, byStage: make([]int, l.stages)}
-	}
-	l.owners = map[uint32]*Process{}
-	for _, d := range []Deal{l.previous.deal, deal} {
-		for _, owner := range d.Owners {
-			info := roster.Info{Role: roster.Gateway, Deal: d.ID, Cell: owner.Cell + 1}
-			l.owners[owner.Series] = &Process{Info: info, member: &member{cell: owner.Cell % deal.count()}}
-		}
 	}
 	for _, m := range l.members {
 		before := m.cell
@@ -270,11 +262,24 @@ func (l *Layout) Has(cell, stage int) bool { return l.cells[cell].byStage[stage]
 // StagesOn is how many a machine runs.
 func (l *Layout) StagesOn(host string) int { return l.onHost[host] }
 
-// Marked returns a process that a cursor names, even if it has lately left, or nil. Of a gateway that only the
-// deal knows, it has just the cell.
-func (l *Layout) Marked(role roster.Role, bits uint32) *Process {
-	if p := l.byMark[mark{role, bits}]; p != nil || role != roster.Gateway {
-		return p
+// Marked returns a process that a cursor names, even if it has lately left, or nil.
+func (l *Layout) Marked(role roster.Role, bits uint32) *Process { return l.byMark[mark{role, bits}] }
+
+// Owner returns the gateway that issued a cursor, or nil. Its Info has the newer of the scopes in its record and in the
+// cursor. Of one that was never listed, as after a restart of everything, there is only the cursor's.
+func (l *Layout) Owner(series uint32, inCursor roster.Scope) *Process {
+	listed := l.Marked(roster.Gateway, series)
+	switch {
+	case inCursor.Cell <= 0:
+		return listed
+	case listed == nil:
+		return &Process{Info: roster.Info{Role: roster.Gateway, Scope: inCursor}, member: &member{cell: (inCursor.Cell - 1) % l.Count()}}
+	case listed.Info.Deal == inCursor.Deal && listed.Info.Reach >= inCursor.Reach:
+		return listed
 	}
-	return l.owners[bits]
+	p, published := *listed, listed.Info.Serial
+	if p.Info.Deal == inCursor.Deal || p.Info.Deal == 0 && published == 0 || inCursor.Deal == l.deal.ID && published < l.deal.Serial {
+		p.Info.Scope = inCursor
+	}
+	return &p
 }

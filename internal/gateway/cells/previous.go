@@ -31,7 +31,7 @@ func (p *previous) cellOf(m *member) int {
 	return cell
 }
 
-// FormerStages returns the stages that a gateway has had for its own under another deal, in no order: under the one
+// FormerStages returns the stages that a gateway has used under another deal, in no order: under the one
 // that it still goes by, or under one that ended after some time. They are known only for the previous deal.
 func (l *Layout) FormerStages(gateway *Process, since clock.Time) (stages []*Process, known bool) {
 	p, cell := &l.previous, max(gateway.Info.Cell-1, 0)
@@ -43,8 +43,10 @@ func (l *Layout) FormerStages(gateway *Process, since clock.Time) (stages []*Pro
 	case gateway.Info.Deal != p.deal.ID || cell >= len(p.stages):
 		return nil, false
 	}
-	for m := range p.stages[cell] {
-		stages = append(stages, m.listed...)
+	for distance := range min(gateway.Info.Reach+1, len(p.stages)) {
+		for m := range p.stages[(cell+distance)%len(p.stages)] {
+			stages = append(stages, m.listed...)
+		}
 	}
 	return stages, true
 }

@@ -31,6 +31,7 @@ import (
 //	1 byte        how many times the completion has been resumed, up to 255
 //	8 bytes       the generation
 //	4 bytes each  its holders, by stage, and then their standbys
+//	8 bytes       the cells that its gateway uses, only if the fleet is divided
 //	4 bytes each  any other holders that its tokens may rest on
 //	8 bytes       how many of the tokens replays were billed for, only if any were
 //	4 bytes       their build, only if the model has no Settings
@@ -152,6 +153,7 @@ func (c *Place) Encode(dst []byte, r Receipt) []byte {
 	for _, holder := range r.Where.Holders {
 		raw = binary.LittleEndian.AppendUint32(raw, holder)
 	}
+	raw = appendScope(raw, r.Where.Scope, c.stages)
 	raw = appendReplayed(appendMakers(raw, r.Where, c.stages), r.Replayed, c.stages)
 	if r.Where.Build != 0 {
 		raw = binary.LittleEndian.AppendUint32(raw, r.Where.Build)
@@ -238,6 +240,7 @@ func whereaboutsIn(raw []byte, stages int) (where owner.Whereabouts, replayed ui
 		where.Holders = append(where.Holders, binary.LittleEndian.Uint32(raw[at:]))
 	}
 	where.Holders, replayed = cutReplayed(where.Holders, stages)
+	where.Holders, where.Scope = cutScope(where.Holders, stages)
 	where.Holders, where.Makers = cutMakers(where.Holders, stages)
 	return where, replayed
 }

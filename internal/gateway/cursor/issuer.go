@@ -74,6 +74,9 @@ func (is *Issuer) Start(r *Request) (Place, Receipt, error) {
 		err = fmt.Errorf("%w: an older version of baton issued it, whose build may have other weights", ErrOtherModel)
 	}
 	brought.Signed = err == nil && slices.ContainsFunc(is.signers(), func(signer hash.Hash) bool { return c.signedBy(signer, r.Cursor) })
+	if !brought.Signed { // or any client could have the gateway dial the whole fleet
+		brought.Where.Scope.Reach = min(brought.Where.Scope.Reach, 1)
+	}
 	if err == nil && !brought.Signed && is.SignedOnly {
 		err = errors.New("the cursor was not signed by this cluster for this limit on tokens, so the resume cannot be billed")
 	}

@@ -13,13 +13,13 @@ import (
 // which a machine that computes wrongly took part. They follow the route's holders and standbys. A gateway
 // of the last release takes them for more of those, and so can still pass the resume on.
 
-// maxCursorWords is enough for the holders, standbys, makers, replayed tokens and build of any generation.
-const maxCursorWords = 2*model.MaxStages + owner.MaxMakers + 3
+// maxCursorWords is enough for the holders, standbys, scope, makers, replayed tokens and build of any generation.
+const maxCursorWords = 2*model.MaxStages + owner.MaxMakers + 5
 
 // appendMakers adds an even number of words to a cursor's holders, since an odd one at the end is the build.
 func appendMakers(raw []byte, where owner.Whereabouts, stages int) []byte {
-	if len(where.Makers) > 0 && len(where.Holders) == 0 {
-		raw = append(raw, make([]byte, 2*stages*4)...)
+	if len(where.Makers) > 0 {
+		raw = padHolders(raw, stages)
 	}
 	for _, maker := range where.Makers {
 		raw = binary.LittleEndian.AppendUint32(raw, maker)
@@ -44,8 +44,7 @@ func appendReplayed(raw []byte, tokens, stages int) []byte {
 	if tokens == 0 {
 		return raw
 	}
-	raw = append(raw, make([]byte, max(headBytes+2*stages*4-len(raw), 0))...) // for a generation with no route yet
-	raw = binary.LittleEndian.AppendUint32(raw, uint32(tokens)^replayedMark)
+	raw = binary.LittleEndian.AppendUint32(padHolders(raw, stages), uint32(tokens)^replayedMark)
 	return binary.LittleEndian.AppendUint32(raw, uint32(tokens))
 }
 

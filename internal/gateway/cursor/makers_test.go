@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
@@ -52,6 +53,30 @@ func TestReplayedTokensLeaveACursorAsTheLastReleaseReadsIt(t *testing.T) {
 		_, got, err := g.Start(&request)
 		if err != nil || raw[0] != 2 || got.Replayed != 2 || got.Where.Build != where.Build || !slices.Equal(got.Where.Makers, where.Makers) {
 			t.Errorf("%+v has version %d, and comes back as %+v, with %v", where, raw[0], got, err)
+		}
+	}
+}
+
+func TestACursorKeepsItsScopeApartFromItsMakers(t *testing.T) {
+	g := gatewayWithSecret("ours")
+	g.Stages = 2
+	scope := roster.Scope{Cell: 1 << 14, Deal: 0xffffffff, Reach: 1<<14 - 1}
+	for _, where := range []owner.Whereabouts{
+		{Scope: scope}, {Holders: []uint32{1, 3, 0, 7}, Scope: roster.Scope{Cell: 1, Deal: 3}, Makers: wire.Makers{5}, Build: 9},
+	} {
+		request := Request{Prompt: []model.Token{1}, MaxTokens: 9, Resumable: true}
+		place, _, _ := g.Start(&request)
+		request.Seen = []model.Token{7, 7, 7}
+		place.Advance(request.Seen)
+		request.Cursor = string(place.Encode(nil, Receipt{Where: where, Replayed: 2}))
+		_, got, err := g.Start(&request)
+		if err != nil || got.Where.Scope != where.Scope || got.Replayed != 2 || got.Where.Build != where.Build || !slices.Equal(got.Where.Makers, where.Makers) {
+			t.Errorf("%+v comes back as %+v, with %v", where, got, err)
+		}
+		stranger := gatewayWithSecret("theirs")
+		stranger.Stages = 2
+		if _, got, err = stranger.Start(&request); err != nil || got.Where.Scope.Reach > 1 {
+			t.Errorf("an unsigned cursor reaches %d cells, with %v", got.Where.Scope.Reach, err)
 		}
 	}
 }

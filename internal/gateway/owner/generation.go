@@ -10,6 +10,7 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/internal/wire/flow"
@@ -111,6 +112,8 @@ type Whereabouts struct {
 	Build uint32
 	// Makers are the holders that its tokens may rest on, beside those that run it.
 	Makers wire.Makers
+	// Scope is the owner's, or zero if that is not known.
+	Scope roster.Scope
 }
 
 // NamesHolders is false if no state is known of.
@@ -323,7 +326,9 @@ func (o *Owner) announceRoute(g *Generation) {
 	for stage, slot := range g.slots {
 		route[stage] = slot.current.peer.Address.Identity
 	}
-	g.sink.Routed(g.whereabouts(), route)
+	where := g.whereabouts()
+	where.Scope = o.scope
+	g.sink.Routed(where, route)
 }
 
 func (g *Generation) whereabouts() Whereabouts {

@@ -23,6 +23,7 @@ import (
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/base/ids"
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/internal/wire/flow"
@@ -100,6 +101,7 @@ type Owner struct {
 	detours     detours
 	custody     custody
 	lastID      uint64
+	scope       roster.Scope
 	questions   []wire.Question // room for Locate
 
 	lackingNotes    flow.Waiting[*noteFeed]

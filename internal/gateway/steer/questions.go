@@ -131,8 +131,8 @@ func (q *stageQuestions) skipOthers(l *listing) {
 // same stages as this one, and its cursor names only those.
 func (s *Gateway) stayedAtHome(where owner.Whereabouts) bool {
 	c := &s.scope
-	last := c.Marked(roster.Gateway, where.Series())
-	if last == nil || last != c.self && (last.Cell() != c.home() || last.Info.Deal != c.Deal()) {
+	last := c.Owner(where.Series(), where.Scope)
+	if last == nil || !c.isSelf(last) && (last.Cell() != c.home() || last.Info.Deal != c.Deal() || last.Info.Reach > 0) {
 		return false
 	}
 	return !slices.ContainsFunc(where.Holders, func(bits uint32) bool {

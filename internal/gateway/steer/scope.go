@@ -8,6 +8,7 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -61,6 +62,10 @@ func (c *scope) home() int {
 		return 0
 	}
 	return c.self.Cell() % c.Count()
+}
+
+func (c *scope) isSelf(p *cells.Process) bool {
+	return p != nil && c.self != nil && p.Record.Instance == c.self.Record.Instance
 }
 
 // distance counts the cells from home to another, onwards.
@@ -255,6 +260,7 @@ func (s *Gateway) tendScope(now clock.Time) {
 		s.listWanted(now)
 		s.settleView(now)
 	}
+	s.announceScope()
 }
 
 func (s *Gateway) markForeign(now clock.Time) {
@@ -269,6 +275,23 @@ func (s *Gateway) markForeign(now clock.Time) {
 	}
 	for _, l := range s.view.listed {
 		l.Unlisted = c.StagesOn(l.Host) - onHost[l.Host]
+	}
+	s.announceScope()
+}
+
+// announceScope tells the gateway's streams where they may be moved. Borrowed holders count once they have answered, so
+// that a gateway whose view has only dead ones does not send its streams' resumes all over the fleet.
+func (s *Gateway) announceScope() {
+	c, scope := &s.scope, roster.Scope{Cell: s.Cell(), Deal: s.Deal()}
+	if slices.Max(c.borrowed) > 0 {
+		for _, l := range s.view.listed {
+			if cell := l.process.Cell(); !l.Foreign && !c.served[cell] && l.HeardAt > 0 {
+				scope.Reach = max(scope.Reach, c.distance(cell))
+			}
+		}
+	}
+	if c.self != nil {
+		s.SetScope(scope)
 	}
 }
 

@@ -24,7 +24,7 @@ const maxVisited = 2
 type ground struct {
 	// cells begin with the one that has most of the state.
 	cells []int
-	// strays are named holders that a new deal has parted from the owner. It gives their cells no work.
+	// strays are named holders that a new deal has parted from the owner. It borrows nothing, so it gives their cells no work.
 	strays []*cells.Process
 }
 
@@ -38,18 +38,22 @@ func (s *Gateway) groundOf(where owner.Whereabouts, now clock.Time) (g ground) {
 			g.cells = append(g.cells, cell)
 		}
 	}
-	last := c.Marked(roster.Gateway, where.Series())
+	last := c.Owner(where.Series(), where.Scope)
+	reach := where.Scope.Reach
+	if last != nil {
+		reach = max(reach, last.Info.Reach)
+	}
 	for _, bits := range where.Holders {
 		switch p := c.Marked(roster.Stage, bits); {
 		case p == nil:
-		case last != nil && c.Parted(last, p, now) && s.hasServer(p.Cell()):
+		case last != nil && reach == 0 && c.Parted(last, p, now) && s.hasServer(p.Cell()):
 			g.strays = append(g.strays, p)
 		default:
 			add(p.Cell())
 		}
 	}
-	if last != nil {
-		add(last.Cell())
+	for distance := 0; last != nil && distance <= min(reach, c.Count()); distance++ {
+		add((last.Cell() + distance) % c.Count())
 	}
 	return g
 }
@@ -83,7 +87,7 @@ func (s *Gateway) widenVisit(g *owner.Generation, now clock.Time) {
 	c := &s.scope
 	var former []*cells.Process
 	known := !g.Resumed()
-	if last := c.Marked(roster.Gateway, g.Earlier().Series()); last != nil && last == c.self {
+	if last := c.Owner(g.Earlier().Series(), g.Earlier().Scope); c.isSelf(last) {
 		return // its former holders are still listed
 	} else if last != nil {
 		former, known = c.FormerStages(last, now-NewsPatience)

@@ -33,7 +33,7 @@ func TestAStagesStateFollowsTheGateways(t *testing.T) {
 		"no gateway":              {nil, 5, "serving: "},
 		"none can reach it":       {gateways{gateway(0, "unreachable"), gateway(1, "unreachable")}, 5, "unreachable: why"},
 		"one cannot reach it":     {gateways{gateway(0, ""), gateway(1, "unreachable")}, 5, "serving: unreachable for gateway/1 (why)"},
-		"another cell has no say": {gateways{gateway(0, "unreachable"), other(roster.Info{Cell: 2, Opinions: &roster.Opinions{}})}, 5, "unreachable: why"},
+		"another cell has no say": {gateways{gateway(0, "unreachable"), other(roster.Info{Scope: roster.Scope{Cell: 2}, Opinions: &roster.Opinions{}})}, 5, "unreachable: why"},
 		"one has yet to try":      {gateways{gateway(0, "unreachable"), other(roster.Info{})}, 5, "unreachable: why"},
 		"one found it broken":     {gateways{gateway(0, "broken"), gateway(1, "slow"), gateway(2, "")}, 5, "broken: why"},
 		"it is slow":              {gateways{gateway(0, "slow")}, 5, "serving: slow for gateway/0 (why)"},

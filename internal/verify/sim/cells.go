@@ -107,10 +107,10 @@ func (w *world) lostToChecks() (count int) {
 
 // publishDeal puts a gateway's division of the fleet in its record, within half a second as a real one does.
 func (p *process) publishDeal() {
-	if p.info.Deal == p.owner.Deal() && p.info.Cell == p.owner.Cell() {
+	if p.info.Scope == p.owner.Scope() || p == p.world.directory.ignoresScopeOf {
 		return
 	}
-	p.info.Deal, p.info.Cell = p.owner.Deal(), p.owner.Cell()
+	p.info.Scope, p.info.Serial = p.owner.Scope(), p.owner.Dealt().Serial
 	w := p.world
 	var publish func()
 	publish = func() {

@@ -198,7 +198,7 @@ func TestTheFirstGatewayToReturnDoesNotDialEveryResumesCell(t *testing.T) {
 	s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "a stream has failed")
 }
 
-// Gateways that return under each other's names are dealt anew, and the deal then forgets the last ones.
+// Gateways that return under each other's names are dealt anew.
 func TestResumesDialNoOtherCellAfterANewDealThatMovesNoStage(t *testing.T) {
 	s := eightCells(t)
 	s.restartEverything()
@@ -207,7 +207,7 @@ func TestResumesDialNoOtherCellAfterANewDealThatMovesNoStage(t *testing.T) {
 	}
 	s.runFor(2 * time.Second)
 	next := s.directory.deal
-	next.Serial, next.ID, next.Owners = next.Serial+1, next.ID+2, nil
+	next.Serial, next.ID = next.Serial+1, next.ID+2
 	s.directory.deal, _ = cells.Decode(next.Encode())
 	s.runFor(time.Second)
 	for _, c := range s.clients {

@@ -26,6 +26,7 @@ type registry struct {
 	roll           jury.Roll
 	deal           cells.Deal
 	hidesDealsFrom *process
+	ignoresScopeOf *process // a gateway whose record stays as it is
 	cuts           []*directoryCut
 	kept           map[string]keeping // the free names that only a guest's claim can take
 	books          bookStore

@@ -16,8 +16,8 @@ var cellsMutants = []policyMutant{
 	{"no cell, no borrowing", "TestAGatewayThatWaitsForItsNameListsNothing", []patch{
 		{"gateway/steer/scope.go", "c.self != nil && !c.awaitsDeal {", "true {"},
 	}},
-	{"the deal remembers owners", "TestResumesAfterARestartOfEverythingDialNoOtherCell", []patch{
-		{"gateway/cells/layout.go", "return l.owners[bits]", "return nil"},
+	{"a cursor names its owner's cell", "TestResumesAfterARestartOfEverythingDialNoOtherCell", []patch{
+		{"gateway/cells/layout.go", "case inCursor.Cell <= 0:", "case true:"},
 	}},
 	{"empty cells lend nothing", "TestStagesThatAllComeBackAtOnceAreNotListedByEveryGateway", []patch{
 		{"gateway/steer/scope.go", "% c.Count(); c.Has(cell, stage) {", "% c.Count(); true {"},
@@ -38,7 +38,7 @@ var cellsMutants = []policyMutant{
 		{"gateway/steer/questions.go", "return q.ground.has(l)", "return true"},
 	}},
 	{"a deal's strays are listed alone", "TestResumesAfterANewDealListOnlyTheHoldersThatTheyName", []patch{
-		{"gateway/steer/visits.go", "case last != nil &&", "case false &&"},
+		{"gateway/steer/visits.go", "case last != nil && reach", "case false && reach"},
 	}},
 	{"a forming fleet takes no request", "TestWaitingLoadDoesNotLandOnAFleetsFirstStages", []patch{
 		{"gateway/steer/admission.go", "a.accepted == 0 && s.AwaitsDeal()", "false"},
