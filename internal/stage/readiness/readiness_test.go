@@ -71,7 +71,7 @@ func TestAGuestIsReadyIfAnyOfItsHostsUsesIt(t *testing.T) {
 func TestAStageAsksOnlyAFewGateways(t *testing.T) {
 	var gateways []directory.Record
 	for i := range 84 {
-		gateways = append(gateways, directory.Record{Instance: uint64(i), Meta: roster.Info{Role: roster.Gateway, Cell: 1 + i%12}.Encode()})
+		gateways = append(gateways, directory.Record{Instance: uint64(i), Meta: roster.Info{Role: roster.Gateway, Scope: roster.Scope{Cell: 1 + i%12}}.Encode()})
 	}
 	linked := []directory.Record{{Instance: 5}, {Instance: 17}, {Instance: 1000}}
 	if asked := worthAsking(gateways, linked); len(asked) != 2 || asked[0].Instance != 5 || asked[1].Instance != 17 {
