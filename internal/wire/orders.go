@@ -154,7 +154,8 @@ type Bind struct {
 	Returns bool
 	// Newest means that the client has just resumed, so a binding of any other generation with the Tag will do.
 	// With Seeking, the holder declines unless that is a current one of Earlier, and has not handed back.
-	Newest, Seeking bool
+	// With OrStandby, a standby of Earlier will do too, since no new input comes until all holders have been asked.
+	Newest, Seeking, OrStandby bool
 	// Keys name the history's chunks, of which the holder may have the first ones stored.
 	Keys      []Key
 	Isolation Isolation
@@ -185,7 +186,7 @@ func (m *Bind) fields(c *codec.Codec) {
 	}
 	c.Bool(&m.Stored)
 	notes := m.NoteBytes > 0
-	c.Flags(&m.Urgent, &m.Returns, &m.Newest, &m.Seeking, &m.Resumes, &notes)
+	c.Flags(&m.Urgent, &m.Returns, &m.Newest, &m.Seeking, &m.Resumes, &notes, &m.OrStandby)
 	if m.Returns {
 		c.Duration(&m.Waited)
 	}

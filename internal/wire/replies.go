@@ -170,6 +170,8 @@ type Reused struct {
 	Results int
 	// Earlier means that they are those of Bind.Earlier, and not of the store.
 	Earlier bool
+	// StandsIn means that they are a standby's, so another holder may have more. See Bind.OrStandby.
+	StandsIn bool
 	// Stateless means that it has only their results, and will hand back at its first new input.
 	Stateless bool
 	// Heir means that a spare has come by them as it became current. See Activate.Earlier.
@@ -187,7 +189,7 @@ func (m *Reused) fields(c *codec.Codec) {
 	c.Count(&m.Length)
 	c.Count(&m.Inherited)
 	c.Count(&m.Results)
-	c.Flags(&m.Earlier, &m.Stateless, &m.Heir)
+	c.Flags(&m.Earlier, &m.Stateless, &m.Heir, &m.StandsIn)
 	c.Count(&m.Found)
 	c.Uint32(&m.Standby)
 	m.Makers.fields(c)

@@ -27,6 +27,7 @@ type slot struct {
 	results   int // likewise
 	found     int // likewise
 	continues bool
+	standsIn  bool // see wire.Reused
 	computes  bool // it has sent a wire.Advanced, or asked for the history from its start
 	stateless bool // see wire.Reused
 	adopted   bool // that standby has been asked for
@@ -219,6 +220,7 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	case wire.Current:
 		slot.current, m.Earlier, m.Keys, m.Force = b, g.earlier.Generation, g.keysToFind(), g.resumed
 		m.Newest, m.Seeking = g.seeking != nil && g.Resumes(), g.Seeks(stage)
+		m.OrStandby = m.Seeking && g.Asking() && g.HasTokens() // what a standby lacks of a prompt may still be steps
 		if g.seeking != nil && !g.Seeks(stage) {
 			m.Rank = g.rank
 		}

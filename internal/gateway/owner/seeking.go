@@ -15,6 +15,8 @@ import (
 // have the running binding declines. One that has may know nothing of an heir, or of an earlier resume
 // that could not reach it. So the first stage gets no input until the policy has asked all holders. If a stage
 // is better run elsewhere, the generation is then launched again. Each stage is sought once.
+//
+// If a named holder seems lost, its standby stands in. It loads its state while the search waits for the verdict.
 
 // Resumes reports whether the generation goes on with an earlier stream of its client.
 func (g *Generation) Resumes() bool { return g.acceptedAt != 0 }
@@ -35,6 +37,11 @@ func (g *Generation) Results(stage int) int { return g.slots[stage].results }
 
 // Seeks reports whether a stage of a resume has neither found its state, nor looked everywhere.
 func (g *Generation) Seeks(stage int) bool { return g.seeking != nil && g.seeking[stage] }
+
+// StandsIn reports whether a stage of a resume that is still asking has begun from a standby.
+func (g *Generation) StandsIn(stage int) bool {
+	return g.Asking() && g.slots[stage].standsIn && !g.slots[stage].current.Lost()
+}
 
 func (g *Generation) stopSeeking(stage int) {
 	if g.seeking != nil {

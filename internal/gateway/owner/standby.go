@@ -22,6 +22,7 @@ func (o *Owner) takeSecured(b *Binding, m *wire.Secured, now clock.Time) {
 // followEarlier takes in what a stage's first binding began with. Its holder knows better than any cursor where the standby was.
 func (o *Owner) followEarlier(b *Binding, m *wire.Reused) {
 	g := b.generation
+	g.slots[b.stage].standsIn = m.StandsIn
 	if g.Held() {
 		o.Release(g, m.Inherited)
 	}

@@ -24,7 +24,7 @@ const guestPatience = 3 * time.Second
 // search is the questions of one generation, on one route.
 type search struct {
 	generation *owner.Generation
-	// lost has the stages whose first holder has declined or gone.
+	// lost has the stages whose first holder has declined or gone, or only stands in.
 	lost    map[int]bool
 	answers []located   // of the holders that have something
 	asked   []*question // by stage, or nil
@@ -47,7 +47,7 @@ func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
 		s.searchOf(g)
 	}
 	for stage := 0; stage < s.config.Spec.Stages && g.Routed(); stage++ {
-		if g.Seeks(stage) && g.Current(stage).Lost() {
+		if g.Seeks(stage) && g.Current(stage).Lost() || g.StandsIn(stage) {
 			s.beginSearch(g, stage, now)
 		}
 	}
@@ -73,12 +73,12 @@ func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
 	}
 	found := pending.found()
 	s.endSearch(g)
+	for stage := range pending.lost {
+		s.noteUnreached(g, stage)
+	}
 	if len(found) == 0 {
 		s.Settle(g)
 		return false
-	}
-	for stage := range pending.lost {
-		s.noteUnreached(g, stage)
 	}
 	s.Recall(g, found, now) // which does nothing if a late answer has brought the state after all
 	return true
@@ -93,10 +93,16 @@ func (pending *search) found() map[int]*owner.Peer {
 		}
 	}
 	for stage := range pending.lost {
-		found[stage] = best[stage].at
+		if !g.StandsIn(stage) {
+			found[stage] = best[stage].at
+		}
 	}
 	for stage, a := range best {
-		if pending.knowsResults(stage) && isBetter(g, a.Answer, wire.Answer{Role: wire.Current, Length: g.Results(stage)}) {
+		present := wire.Answer{Role: wire.Current, Length: g.Results(stage)}
+		if g.StandsIn(stage) {
+			present.Role = wire.Copying
+		}
+		if pending.knowsResults(stage) && isBetter(g, a.Answer, present) {
 			found[stage] = a.at
 		}
 	}

@@ -21,7 +21,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		return nil
 	}
 	b := h.earlierSelf(m)
-	if m.Seeking && (b == nil || b.role != wire.Current || b.yield.done() || b.ended.replaced || b.generation != m.Earlier) { // another may have got further
+	if m.Seeking && !b.isSought(m) { // another may have got further
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Missing})
 		return nil
 	}
@@ -39,8 +39,9 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	delete(h.expected, m.Generation)
 	delete(h.expected, m.Earlier)
 	if b != nil {
-		firstToken, named, saved := b.firstToken(), b.continues(m.Earlier), b.service.saved
-		if named {
+		firstToken, saved := b.firstToken(), b.service.saved
+		was := wire.Reused{Earlier: b.continues(m.Earlier), StandsIn: m.Seeking && b.role == wire.Copying}
+		if was.Earlier {
 			b.earlier = m.Earlier
 		}
 		if b.life.remnant() {
@@ -52,7 +53,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 			b.ran = before
 		}
 		h.assign(b, o, m, now)
-		h.takeOver(b, m, firstToken, named, now)
+		h.takeOver(b, m, firstToken, was, now)
 		h.passNamesOn(b, saved)
 		if b.role == wire.Current && !m.Newest { // or else its search has asked
 			h.sendTokens(o, b.generation, b, b.known)

@@ -35,6 +35,14 @@ func (h *Holder) earlierSelf(m *wire.Bind) *binding {
 	return nil
 }
 
+// isSought reports whether a binding, which may be nil, is one that a Bind with Seeking asks for.
+func (b *binding) isSought(m *wire.Bind) bool {
+	if b == nil || b.generation != m.Earlier || b.yield.done() || b.ended.replaced {
+		return false
+	}
+	return b.role == wire.Current || b.role == wire.Copying && m.OrStandby && b.received() > 0
+}
+
 // furthest returns the earlier binding that has run the most steps, or else the best spare, or nil.
 // The last to come may be one that its owner had already given up.
 func (h *Holder) furthest(m *wire.Bind) (best *binding) {
@@ -159,8 +167,8 @@ func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 }
 
 // takeOver starts a detached binding in its new generation. The earlier one had its first token at a position,
-// and named says that it is the one in the Bind.
-func (h *Holder) takeOver(b *binding, m *wire.Bind, firstToken int, named bool, now clock.Time) {
+// and was says what the binding was to it.
+func (h *Holder) takeOver(b *binding, m *wire.Bind, firstToken int, was wire.Reused, now clock.Time) {
 	h.moveFirstToken(b, firstToken)
 	if b.role == wire.Copying {
 		b.dropInputs()
@@ -179,7 +187,7 @@ func (h *Holder) takeOver(b *binding, m *wire.Bind, firstToken int, named bool, 
 	}
 	b.inherited = b.computed()
 	h.settleSpent(b)
-	h.noteInherited(b, wire.Reused{Earlier: named}, now)
+	h.noteInherited(b, was, now)
 	h.release(b)
 }
 
