@@ -220,7 +220,7 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	case wire.Current:
 		slot.current, m.Earlier, m.Keys, m.Force = b, g.earlier.Generation, g.keysToFind(), g.resumed
 		m.Newest, m.Seeking = g.seeking != nil && g.Resumes(), g.Seeks(stage)
-		m.OrStandby = m.Seeking && g.Asking() && g.HasTokens() // what a standby lacks of a prompt may still be steps
+		m.OrStandby = m.Seeking && g.Asking() && g.hadStandbyAt(p) && g.HasTokens() // what a standby lacks of a prompt may still be steps
 		if g.seeking != nil && !g.Seeks(stage) {
 			m.Rank = g.rank
 		}

@@ -43,6 +43,12 @@ func (g *Generation) StandsIn(stage int) bool {
 	return g.Asking() && g.slots[stage].standsIn && !g.slots[stage].current.Lost()
 }
 
+// hadStandbyAt reports whether a resume's cursor names a holder as a standby.
+func (g *Generation) hadStandbyAt(p *Peer) bool {
+	index := len(g.slots) + p.Stage
+	return index < len(g.earlier.Holders) && g.earlier.Holders[index] == uint32(p.Address.Instance)
+}
+
 func (g *Generation) stopSeeking(stage int) {
 	if g.seeking != nil {
 		g.seeking[stage] = false

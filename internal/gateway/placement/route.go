@@ -181,11 +181,16 @@ func (f *Fleet) homeScore(h *Holder, home *Replica, now clock.Time) float64 {
 }
 
 // floorOf is a home's score for a request that all its holders admit, if the stages that it lacks cost nothing.
+// One that lacks them all is a last resort. Otherwise each of a lost zone's would be rated for every request.
 func (f *Fleet) floorOf(r *Replica, now clock.Time) (floor float64) {
+	serves := false
 	for stage := range r.stages {
 		if h := r.At(stage); h != nil {
-			floor += f.homeScore(h, r, now)
+			floor, serves = floor+f.homeScore(h, r, now), true
 		}
+	}
+	if !serves {
+		return math.Inf(1)
 	}
 	return floor/float64(len(r.stages)) + nearPreference*r.distance
 }
@@ -269,6 +274,11 @@ func (f *Fleet) Route(route []*Holder, request *Request, now clock.Time) (*Repli
 	}
 	f.recount(recountEvery, now)
 	f.decisions++
+	if request.Accepted && len(request.Warm) == len(route) && !slices.Contains(request.Warm, nil) { // resumes come by the thousand
+		if home, _ := f.routeWarm(route, request, math.Inf(1), nil, now); home != nil {
+			return home, nil
+		}
+	}
 	search := routing{f, request, now, map[lack]*Holder{}}
 	home, score, refusal := search.bestHome()
 	if refusal != nil {

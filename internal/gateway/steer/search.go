@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
@@ -101,6 +102,9 @@ func (pending *search) found() map[int]*owner.Peer {
 		present := wire.Answer{Role: wire.Current, Length: g.Results(stage)}
 		if g.StandsIn(stage) {
 			present.Role = wire.Copying
+			if a.Role == wire.Copying && a.Length < g.Length() && placement.RebuildTime(holderOf(a.at), a.Length-present.Length) <= level {
+				continue // a second copy that is level with it would spare no step
+			}
 		}
 		if pending.knowsResults(stage) && isBetter(g, a.Answer, present) {
 			found[stage] = a.at
