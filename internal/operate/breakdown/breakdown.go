@@ -119,7 +119,8 @@ func of(report status.Report, model string, sheetOf func(status.Process) *timesh
 	b.Stages, b.Machines = append(b.Stages, f.gateways.row("gateways")), f.machines()
 	b.Token, b.FirstToken = spreadOf(&f.gateways.phases[timesheet.Whole]), spreadOf(&f.gateways.phases[timesheet.FirstWhole])
 	links := f.links(report)
-	b.Links, b.Findings, b.Summary = slowestPaths(links), f.findings(links), f.summary()
+	b.Findings, b.Summary = f.findings(links), f.summary()
+	b.Links = slowestPaths(links)
 	b.Room = roomOf(report, model, f.gateways.spent.Share(timesheet.Baton))
 	return b
 }

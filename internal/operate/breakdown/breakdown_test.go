@@ -21,6 +21,7 @@ type plain struct {
 	model, baton int
 	core, disk   int
 	roundTripTo  func(status.Process) time.Duration
+	losesFrom    func(status.Process) bool // may be nil
 	tokens       int
 }
 
@@ -63,7 +64,7 @@ func sheets(report status.Report, spoil func(status.Process, *plain)) func(statu
 		}
 		for i := range min(len(nodes), 32) {
 			if peer := nodes[(i+p.Replica*7)%len(nodes)]; isGateway(peer) != isGateway(p) || !isGateway(p) && max(peer.Stage-p.Stage, p.Stage-peer.Stage) == 1 {
-				sheet.Links = append(sheet.Links, timesheet.Link{Peer: peer.Name, RoundTrip: v.roundTripTo(peer)})
+				sheet.Links = append(sheet.Links, timesheet.Link{Peer: peer.Name, RoundTrip: v.roundTripTo(peer), Lossy: v.losesFrom != nil && v.losesFrom(peer)})
 			}
 		}
 		return sheet
@@ -128,6 +129,18 @@ func TestTheCauseIsNamedAndNoSymptom(t *testing.T) {
 		"one path": {
 			far(func(a, b status.Process) bool { return a.Host == "h2" && b.Host == "h4" }), causes{"The network link between h2 and h4 is slow"},
 		},
+		"a narrow cable, which few links show": {
+			far(func(a, b status.Process) bool {
+				return a.Host == "h2" && b.Host != "h2" && a.Stage == 0 || a.Name == "m/r1/s1" && b.Host == "h3"
+			}),
+			causes{"The network of h2 is slow"},
+		},
+		"a lossy cable, which one path shows": {
+			both(far(func(a, b status.Process) bool { return a.Host == "h2" && b.Host == "h3" }), func(p status.Process, v *plain) {
+				v.losesFrom = func(peer status.Process) bool { return peer.Host == "h2" && p.Host != "h2" }
+			}),
+			causes{"The network of h2 is slow"},
+		},
 		"two zones": {
 			far(func(a, b status.Process) bool { return a.Zone == "z0" && b.Zone == "z1" }), causes{"The network between zones z0 and z1 is slow"},
 		},
@@ -146,6 +159,10 @@ func TestTheCauseIsNamedAndNoSymptom(t *testing.T) {
 			if !strings.Contains(b.Text(false), "slowed: "+finding.What) {
 				t.Errorf("%s: the text lacks %q", name, finding.What)
 			}
+		}
+		blamesNetwork := slices.ContainsFunc(b.Findings, func(f Finding) bool { return f.Kind == "network" })
+		if marks := slices.ContainsFunc(b.Links, func(p Path) bool { return p.Slow }); marks != blamesNetwork {
+			t.Errorf("%s: the paths are %+v", name, b.Links)
 		}
 		if !slices.Equal(got, test.want) {
 			t.Errorf("%s: got %q, want %q", name, got, test.want)

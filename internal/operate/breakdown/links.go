@@ -23,7 +23,8 @@ const (
 // Path is the links between two machines, or two processes.
 type Path struct {
 	Ends [2]string `json:"ends"`
-	// RoundTrip is typical of them, in seconds.
+	// Slow means that a finding is about some of them. RoundTrip is typical of those, or else of all, in seconds.
+	Slow           bool    `json:"slow,omitempty"`
 	RoundTrip      float64 `json:"round_trip"`
 	BytesPerSecond float64 `json:"bytes_per_second"`
 }
@@ -33,6 +34,8 @@ type link struct {
 	ends           [2]*status.Process
 	roundTrip      time.Duration
 	bytesPerSecond float64
+	lossy          bool
+	blamed         bool // a finding is about it
 }
 
 // links leaves out those of a starved process, which answers late however quick the network is.
@@ -49,7 +52,9 @@ func (f *fleet) links(report status.Report) (links []link) {
 	for _, m := range f.members {
 		for _, l := range m.sheet.Links {
 			if peer := byName[l.Peer]; peer != nil && byName[m.Name] != nil {
-				links = append(links, link{[2]*status.Process{byName[m.Name], peer}, l.RoundTrip, float64(l.Bytes) / m.sheet.Span.Seconds()})
+				links = append(links, link{
+					ends: [2]*status.Process{byName[m.Name], peer}, roundTrip: l.RoundTrip, bytesPerSecond: float64(l.Bytes) / m.sheet.Span.Seconds(), lossy: l.Lossy,
+				})
 			}
 		}
 	}
@@ -83,6 +88,9 @@ func slowestPaths(links []link) []Path {
 	}
 	for ends, alike := range groupBy(links, func(l link) [2]string { return l.between(placeOf) }) {
 		path := Path{Ends: ends, RoundTrip: rounded(typicalOf(alike).Seconds(), 1e4)}
+		if blamed := slices.DeleteFunc(slices.Clone(alike), func(l link) bool { return !l.blamed }); len(blamed) > 0 {
+			path.Slow, path.RoundTrip = true, rounded(typicalOf(blamed).Seconds(), 1e4)
+		}
 		for _, l := range alike {
 			path.BytesPerSecond += rounded(l.bytesPerSecond, 1)
 		}
@@ -141,27 +149,69 @@ func (l link) suspects() []suspect {
 	return suspects
 }
 
-// slowLinks takes, again and again, the suspect that has the most slow links and the fewest quick ones.
+// slowLinks takes, again and again, the suspect that has the most slow links and the fewest quick ones. It marks those as blamed.
 func (f *fleet) slowLinks(links []link) (findings []Finding) {
 	least := max(2*leastDelay, f.gateways.phases[timesheet.Whole].Quantile(0.5)/linkPart)
 	isSlow := func(l link) bool { return l.roundTrip >= least }
-	links, quick := slices.Clone(links), slices.DeleteFunc(slices.Clone(links), isSlow)
-	for len(findings) < mostLinkFindings && len(links) > len(quick) {
-		culprit, found := likeliest(links, isSlow)
+	quick := slices.DeleteFunc(slices.Clone(links), isSlow)
+	for len(findings) < mostLinkFindings {
+		left := slices.DeleteFunc(slices.Clone(links), func(l link) bool { return l.blamed })
+		if len(left) == len(quick) {
+			break
+		}
+		culprit, found := likeliest(left, isSlow)
+		if host := troubledHost(left, isSlow); host != "" {
+			cable := suspect{oneHost, [2]string{host}}
+			isMissed := func(l link) bool {
+				return isSlow(l) && slices.Contains(l.suspects(), cable) && !slices.Contains(l.suspects(), culprit)
+			}
+			if !found || culprit.scope == twoHosts || culprit.scope == twoProcesses || culprit.scope == oneProcess && slices.ContainsFunc(left, isMissed) {
+				culprit, found = cable, true
+			}
+		}
 		if !found {
 			break
 		}
 		var its []link
-		links = slices.DeleteFunc(links, func(l link) bool {
-			covered := isSlow(l) && slices.Contains(l.suspects(), culprit)
-			if covered {
-				its = append(its, l)
+		for i, l := range links {
+			if !l.blamed && isSlow(l) && slices.Contains(l.suspects(), culprit) {
+				links[i].blamed, its = true, append(its, l)
 			}
-			return covered
-		})
+		}
 		findings = append(findings, linkFinding(culprit, its, quick))
 	}
 	return findings
+}
+
+// troubledHost returns a machine that has slow links, and slow or lossy ones to most other machines, or "".
+// A cable that is narrow or loses packets spares most of its links most of the time, so those do not count for it.
+func troubledHost(links []link, isSlow func(link) bool) (worst string) {
+	type tally struct{ paths, troubled, slow int }
+	hosts := map[string]tally{}
+	for ends, alike := range groupBy(links, func(l link) [2]string { return l.between(hostOf) }) {
+		if ends[0] == ends[1] {
+			continue
+		}
+		slow := len(alike) - len(slices.DeleteFunc(slices.Clone(alike), isSlow))
+		for _, host := range ends {
+			t := hosts[host]
+			if t.paths, t.slow = t.paths+1, t.slow+slow; slow > 0 || slices.ContainsFunc(alike, func(l link) bool { return l.lossy }) {
+				t.troubled++
+			}
+			hosts[host] = t
+		}
+	}
+	most := 1
+	for _, host := range slices.Sorted(maps.Keys(hosts)) {
+		switch t := hosts[host]; {
+		case t.slow < 2 || 2*t.troubled <= t.paths:
+		case t.troubled > most:
+			worst, most = host, t.troubled
+		case t.troubled == most: // the trouble is not one machine's
+			worst = ""
+		}
+	}
+	return worst
 }
 
 // likeliest needs two slow measurements. Each link is measured at both ends, so one alone is a hiccup.
@@ -190,6 +240,9 @@ func linkFinding(culprit suspect, slow, quick []link) Finding {
 	}
 	if len(quick) > 0 {
 		finding.Evidence += ", and " + spoken(typicalOf(quick)) + " on other links"
+	}
+	if slices.ContainsFunc(slow, func(l link) bool { return l.lossy }) {
+		finding.Evidence += ". Packets are lost there"
 	}
 	return finding
 }

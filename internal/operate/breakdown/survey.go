@@ -19,6 +19,8 @@ import (
 const (
 	// StagesPerRound bounds what a look costs. A larger fleet's stages take turns.
 	StagesPerRound = 128
+	// sheetRest is how long a process that has answered is left alone. Its sheet covers over twice as long.
+	sheetRest = 2 * time.Second
 	// sheetLife is how long a sheet is shown. It outlasts the turns of 5,000 stages, at a round a second.
 	sheetLife = time.Minute
 )
@@ -42,7 +44,7 @@ type answer struct {
 	askedAt, cameAt time.Time
 }
 
-// Round asks every gateway and StagesPerRound stages, and returns when all have answered or ctx has ended.
+// Round asks the gateways and StagesPerRound stages, but none that has just answered. It returns when all have answered or ctx has ended.
 func (s *Survey) Round(ctx context.Context, via transport.Transport, report status.Report) {
 	var asking sync.WaitGroup
 	for _, p := range s.choose(report, StagesPerRound, time.Now()) {
@@ -75,8 +77,10 @@ func (s *Survey) choose(report status.Report, most int, now time.Time) []status.
 		s.answers = map[respondent]answer{}
 	}
 	maps.DeleteFunc(s.answers, func(_ respondent, a answer) bool { return now.Sub(a.askedAt) > sheetLife })
-	silent := func(p status.Process) bool { return !mayAnswer(p) }
-	stages := slices.DeleteFunc(slices.Clone(report.Endpoints), silent)
+	spared := func(p status.Process) bool {
+		return !mayAnswer(p) || now.Sub(s.answers[respondentOf(p)].cameAt) < sheetRest
+	}
+	stages := slices.DeleteFunc(slices.Clone(report.Endpoints), spared)
 	rand.Shuffle(len(stages), func(i, j int) { stages[i], stages[j] = stages[j], stages[i] }) // so that one round is a fair sample
 	slices.SortStableFunc(stages, func(a, b status.Process) int {
 		return s.answers[respondentOf(a)].askedAt.Compare(s.answers[respondentOf(b)].askedAt)
@@ -89,7 +93,7 @@ func (s *Survey) choose(report status.Report, most int, now time.Time) []status.
 			rest = append(rest, p)
 		}
 	}
-	chosen := slices.Concat(slices.DeleteFunc(slices.Clone(report.Gateways), silent), doubted, rest[:min(len(rest), most-len(doubted))])
+	chosen := slices.Concat(slices.DeleteFunc(slices.Clone(report.Gateways), spared), doubted, rest[:min(len(rest), most-len(doubted))])
 	for _, p := range chosen {
 		known := s.answers[respondentOf(p)]
 		known.askedAt = now

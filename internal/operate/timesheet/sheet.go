@@ -86,6 +86,8 @@ type Link struct {
 	Peer string `json:"peer"`
 	// RoundTrip is the network's part, without the time that either end took to read.
 	RoundTrip time.Duration `json:"round_trip"`
+	// Lossy means that some of the peer's packets had to be sent again.
+	Lossy bool `json:"lossy,omitempty"`
 	// Messages and Bytes came from the peer.
 	Messages uint64 `json:"messages"`
 	Bytes    uint64 `json:"bytes"`

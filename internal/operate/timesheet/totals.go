@@ -141,7 +141,9 @@ func linksSince(sessions, earlier []link.Traffic) (links []Link) {
 		if s.Gaps > old.Gaps {
 			extra = (s.TripTime-old.TripTime)/trips - s.Quickest
 		}
-		links = append(links, Link{Peer: s.Peer, RoundTrip: s.Quickest + max(extra, 0), Messages: s.Messages - old.Messages, Bytes: s.Bytes - old.Bytes})
+		links = append(links, Link{
+			Peer: s.Peer, RoundTrip: s.Quickest + max(extra, 0), Lossy: s.Gaps > old.Gaps, Messages: s.Messages - old.Messages, Bytes: s.Bytes - old.Bytes,
+		})
 	}
 	slices.SortFunc(links, func(a, b Link) int { return cmp.Compare(b.RoundTrip, a.RoundTrip) })
 	return links

@@ -92,7 +92,7 @@ export interface Breakdown {
   stages: Row[];
   machines: Row[];
   processes: Row[];
-  links: { ends: [string, string]; round_trip: number; bytes_per_second: number }[];
+  links: { ends: [string, string]; slow?: boolean; round_trip: number; bytes_per_second: number }[];
 }
 
 export interface State {

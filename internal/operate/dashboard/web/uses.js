@@ -39,9 +39,9 @@ function group(title, rows, most) {
 
 /** @param {Breakdown} time */
 function linkRows({ links }) {
-  const rows = links.flatMap(({ ends, round_trip, bytes_per_second }) => [
-    element("span", "", ends[0] === ends[1] ? `within ${ends[0]}` : ends.join(" ↔ ")),
-    element("span", "amount", duration(round_trip)),
+  const rows = links.flatMap(({ ends, slow, round_trip, bytes_per_second }) => [
+    element("span", slow ? "marked" : "", ends[0] === ends[1] ? `within ${ends[0]}` : ends.join(" ↔ ")),
+    element("span", slow ? "amount marked" : "amount", duration(round_trip)),
     element("span", "amount quiet", `${size(bytes_per_second)}/s`),
   ]);
   return rows.length ? [element("h3", "", "Slowest links, by round trip"), ...rows] : [];
