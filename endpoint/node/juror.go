@@ -36,9 +36,16 @@ func (n *Node) openCourt() {
 		go n.tellDirectory(func() error { return n.seats.noteAcknowledged(all) }, func() error { return clerk.Acknowledge(n.ctx, all) })
 	}
 	config.Report = func(report directory.Report) {
-		go n.tellDirectory(func() error { return n.seats.noteReported(report) }, func() error { return clerk.Report(n.ctx, report) })
+		go n.tellDirectory(func() error { return n.seats.noteReported(&report) }, func() error { return clerk.Report(n.ctx, report) })
 	}
+	config.Claim = func(id uint64) { go n.inherit(id) }
 	n.court = jury.New(config)
+}
+
+func (n *Node) inherit(id uint64) {
+	if seat, ok := n.seats.inherit(id); ok {
+		n.Do(func(now clock.Time) { n.court.Inherit(seat, now) })
+	}
 }
 
 // tellDirectory takes each step until it succeeds.
@@ -68,8 +75,8 @@ func (n *Node) followExits() {
 	}
 	defer lock.Close()
 	defer n.seats.close()
-	n.seats.openOwn(lock, n.court.Juror().ID)
 	lease := n.config.Directory.(directory.Clerk).LeaseLength()
+	n.seats.open(lock, n.court.Juror().ID, lease)
 	for first := true; first || n.sleep(n.ctx, exitsEvery); first = false {
 		if n.home != nil {
 			_ = lock.Note(n.home.Note()) // the next round tries again
@@ -78,17 +85,11 @@ func (n *Node) followExits() {
 		if n.Inspect(func(clock.Time) { waits = n.court.Waits() }); !first && !waits {
 			continue
 		}
-		exited, files := lock.Exited() // before the notes, which are then their last
+		exited := lock.Exited() // before the notes, which are then their last
 		if n.home != nil {
 			n.home.Recall(exited, lock.Notes())
 		}
-		inherited := n.seats.inherit(files)
-		n.Do(func(now clock.Time) {
-			for _, seat := range inherited {
-				n.court.Inherit(seat, now)
-			}
-			n.court.NoteExits(exited, lease, now)
-		})
+		n.Do(func(now clock.Time) { n.court.NoteExits(exited, lease, now) })
 	}
 }
 

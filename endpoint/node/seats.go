@@ -3,7 +3,10 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/jury"
@@ -18,45 +21,58 @@ var errSeatsClosed = errors.New("the node has let go of its seats")
 
 // seats are the files of the jurors that a node answers for.
 type seats struct {
-	mu    sync.RWMutex // held for reading through a write, so that none comes after an heir has read the file
-	files map[uint64]*lifelock.Seat
-	// unwritten has the jurors for which a promise was made with no file. The node's own must then get none.
-	unwritten sync.Map
-	reported  sync.Map // the incarnation that each file has, since reports repeat
-	closed    bool
+	// mu is held for reading through a write, so that none comes after an heir has read the file.
+	mu     sync.RWMutex
+	lock   *lifelock.Lock // nil if the node has no folder, or not yet
+	lease  time.Duration
+	own    uint64
+	files  map[uint64]*lifelock.Seat
+	closed bool
+
+	// unwritten says that a promise was made before the node had a folder. It then gets no seat.
+	unwritten atomic.Bool
+	claims    sync.Map // the seats that it is trying to inherit, or has
 }
 
-func (s *seats) openOwn(lock *lifelock.Lock, id uint64) {
+func (s *seats) open(lock *lifelock.Lock, id uint64, lease time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.files = map[uint64]*lifelock.Seat{}
-	if _, tooLate := s.unwritten.Load(id); !tooLate {
+	s.lock, s.own, s.lease, s.files = lock, id, lease, map[uint64]*lifelock.Seat{}
+	if !s.unwritten.Load() {
 		if file, err := lock.OpenSeat(); err == nil { // or else it has no heir, which is safe
 			s.files[id] = file
 		}
 	}
 }
 
-func (s *seats) inherit(files []*lifelock.Seat) (inherited []jury.Seat) {
-	for _, file := range files {
-		seat := jury.Seat{ID: file.ID}
-		for _, promise := range file.Promises { // a torn one was never made
-			var value uint64
-			if _, err := fmt.Sscanf(promise, refusedKey, &value); err == nil {
-				seat.Refused = append(seat.Refused, value)
-			} else if _, err := fmt.Sscanf(promise, onlyIncarnation, &value); err == nil {
-				seat.Incarnation = value
-			}
-		}
-		s.mu.Lock()
-		s.files[file.ID] = file
-		s.mu.Unlock()
-		s.reported.Store(seat.ID, seat.Incarnation)
-		inherited = append(inherited, seat)
+// inherit returns the seat of a juror that has exited, the first time that it can be had.
+func (s *seats) inherit(id uint64) (seat jury.Seat, ok bool) {
+	if _, claimed := s.claims.LoadOrStore(id, true); claimed {
+		return seat, false
 	}
-	return inherited
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return seat, false
+	}
+	file, err := s.lock.Inherit(id)
+	if err != nil {
+		s.claims.Delete(id)
+		return seat, false
+	}
+	s.files[id], seat.ID = file, id
+	for _, promise := range file.Promises { // a torn one was never made
+		var value uint64
+		if _, err := fmt.Sscanf(promise, refusedKey, &value); err == nil {
+			seat.Refused = append(seat.Refused, value)
+		} else if _, err := fmt.Sscanf(promise, onlyIncarnation, &value); err == nil {
+			seat.Incarnation = value
+		}
+	}
+	return seat, true
 }
 
+// noteAcknowledged takes the jurors out that the node may not answer for after all.
 func (s *seats) noteAcknowledged(all []directory.Acknowledgement) error {
 	promises := map[uint64][]string{}
 	for _, one := range all {
@@ -64,40 +80,50 @@ func (s *seats) noteAcknowledged(all []directory.Acknowledgement) error {
 			promises[id] = append(promises[id], fmt.Sprintf(refusedKey, one.Mark.Key))
 		}
 	}
-	return s.write(promises)
-}
-
-func (s *seats) noteReported(report directory.Report) error {
-	promises := map[uint64][]string{}
-	for _, id := range report.Done {
-		if known, _ := s.reported.Load(id); known != report.Incarnation {
-			promises[id] = []string{fmt.Sprintf(onlyIncarnation, report.Incarnation)}
-		}
-	}
-	err := s.write(promises)
-	for id := range promises {
-		if err == nil {
-			s.reported.Store(id, report.Incarnation)
-		}
+	isAnothers, err := s.write(promises)
+	for i := range all {
+		all[i].Jurors = slices.DeleteFunc(all[i].Jurors, isAnothers)
 	}
 	return err
 }
 
-// write takes the promises for each juror.
-func (s *seats) write(promises map[uint64][]string) error {
+// noteReported does likewise.
+func (s *seats) noteReported(report *directory.Report) error {
+	promises := map[uint64][]string{}
+	for _, id := range report.Done {
+		promises[id] = []string{fmt.Sprintf(onlyIncarnation, report.Incarnation)}
+	}
+	isAnothers, err := s.write(promises)
+	report.Done = slices.DeleteFunc(report.Done, isAnothers)
+	return err
+}
+
+// write puts each juror's promises into its seat, or removes that if the node does not have it.
+func (s *seats) write(promises map[uint64][]string) (isAnothers func(uint64) bool, err error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	others, unsynced := map[uint64]bool{}, false
+	isAnothers = func(id uint64) bool { return others[id] }
 	if s.closed {
-		return errSeatsClosed
+		return isAnothers, errSeatsClosed
 	}
 	for id, words := range promises {
-		if file := s.files[id]; file == nil {
-			s.unwritten.Store(id, true)
-		} else if err := file.Promise(words); err != nil {
-			return err
+		switch file := s.files[id]; {
+		case file != nil:
+			err = errors.Join(err, file.Promise(words))
+		case s.lock == nil || id == s.own:
+			s.unwritten.Store(true)
+		default:
+			removed, refusal := s.lock.RemoveSeat(id, s.lease)
+			if others[id], unsynced = errors.Is(refusal, lifelock.ErrInherited), unsynced || removed; !others[id] {
+				err = errors.Join(err, refusal)
+			}
 		}
 	}
-	return nil
+	if unsynced {
+		s.lock.SyncRemovals()
+	}
+	return isAnothers, err
 }
 
 // close comes before the locks are let go.

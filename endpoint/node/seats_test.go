@@ -1,11 +1,13 @@
 package node
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/jury"
@@ -15,7 +17,7 @@ import (
 // seated is the part of a juror that its folder knows of.
 type seated struct {
 	seats
-	lock *lifelock.Lock
+	locked *lifelock.Lock
 }
 
 func sit(t *testing.T, folder string, id uint64, before func(*seated)) *seated {
@@ -24,62 +26,82 @@ func sit(t *testing.T, folder string, id uint64, before func(*seated)) *seated {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &seated{lock: lock}
+	s := &seated{locked: lock}
 	if before != nil {
 		before(s)
 	}
-	s.openOwn(lock, id)
+	s.open(lock, id, time.Hour)
 	return s
 }
 
-func (s *seated) exit() { s.close(); s.lock.Close() }
+func (s *seated) exit() { s.close(); s.locked.Close() }
 
-func (s *seated) acknowledge(t *testing.T, key uint64, jurors ...uint64) {
+// acknowledge returns the jurors for which the directory would be told.
+func (s *seated) acknowledge(key uint64, jurors ...uint64) ([]uint64, error) {
+	all := []directory.Acknowledgement{{Mark: directory.Mark{Key: key}, Jurors: jurors}}
+	err := s.noteAcknowledged(all)
+	return all[0].Jurors, err
+}
+
+func (s *seated) wantAnswers(t *testing.T, key, juror uint64, want bool) {
 	t.Helper()
-	if err := s.noteAcknowledged([]directory.Acknowledgement{{Mark: directory.Mark{Key: key}, Jurors: jurors}}); err != nil {
-		t.Fatal(err)
+	if told, err := s.acknowledge(key, juror); err != nil || slices.Contains(told, juror) != want {
+		t.Errorf("for juror %d it tells %v, with %v", juror, told, err)
 	}
 }
 
-func (s *seated) expect(t *testing.T, exited []uint64, want ...jury.Seat) {
+// wantSeat takes the zero seat for none.
+func (s *seated) wantSeat(t *testing.T, id uint64, want jury.Seat) {
 	t.Helper()
-	ids, files := s.lock.Exited()
-	if got := s.inherit(files); !slices.Equal(ids, exited) || !reflect.DeepEqual(got, want) {
-		t.Errorf("it answers for %v and inherits %+v, want %v and %+v", ids, got, exited, want)
+	s.locked.Exited()
+	if got, _ := s.inherit(id); !reflect.DeepEqual(got, want) {
+		t.Errorf("of juror %d it inherits %+v, want %+v", id, got, want)
 	}
 }
 
 func TestASeatPassesToOneHeirWithAllItsPromises(t *testing.T) {
 	folder := t.TempDir()
 	first, heir, neighbour := sit(t, folder, 1, nil), sit(t, folder, 2, nil), sit(t, folder, 3, nil)
-	first.acknowledge(t, 10, 1)
-	heir.expect(t, nil)
+	defer neighbour.exit()
+	first.wantAnswers(t, 10, 1, true)
+	heir.wantSeat(t, 1, jury.Seat{})
 	first.exit()
-	if first.noteAcknowledged([]directory.Acknowledgement{{Jurors: []uint64{1}}}) == nil {
+	if _, err := first.acknowledge(11, 1); err == nil {
 		t.Error("it made a promise after it had let go of its seat")
 	}
-	heir.expect(t, []uint64{1}, jury.Seat{ID: 1, Refused: []uint64{10}})
-	neighbour.expect(t, nil)
-	heir.acknowledge(t, 11, 1)
-	if err := heir.noteReported(directory.Report{Incarnation: 7, Done: []uint64{1, 2}}); err != nil {
+	neighbour.locked.Exited()
+	heir.wantSeat(t, 1, jury.Seat{ID: 1, Refused: []uint64{10}})
+	neighbour.wantAnswers(t, 12, 1, false)
+	heir.wantAnswers(t, 13, 1, true)
+	if err := heir.noteReported(&directory.Report{Incarnation: 7, Done: []uint64{1, 2}}); err != nil {
 		t.Fatal(err)
 	}
 	heir.exit()
-	neighbour.expect(t, []uint64{2, 1}, jury.Seat{ID: 2, Incarnation: 7}, jury.Seat{ID: 1, Refused: []uint64{10, 11}, Incarnation: 7})
-	neighbour.exit()
+	if _, err := neighbour.acknowledge(14, 1); !errors.Is(err, lifelock.ErrTooSoon) {
+		t.Errorf("while the heir's vouchers may run, it gets %v", err)
+	}
+	neighbour.wantSeat(t, 1, jury.Seat{ID: 1, Refused: []uint64{10, 13}, Incarnation: 7})
+	neighbour.wantSeat(t, 2, jury.Seat{ID: 2, Incarnation: 7})
 }
 
 func TestASeatThatMayLackAPromiseHasNoHeir(t *testing.T) {
 	folder := t.TempDir()
-	sit(t, folder, 1, func(s *seated) { s.acknowledge(t, 10, 1) }).exit()
+	sit(t, folder, 1, func(s *seated) { s.wantAnswers(t, 10, 1, true) }).exit()
 	full := sit(t, folder, 2, nil)
-	if err := full.noteAcknowledged(slices.Repeat([]directory.Acknowledgement{{Jurors: []uint64{2}}}, 100_000)); err != nil {
+	if _, err := full.acknowledge(10, slices.Repeat([]uint64{2}, 100_000)...); err != nil {
 		t.Fatal(err)
 	}
 	full.exit()
-	heir := sit(t, folder, 3, nil)
+	sit(t, folder, 3, nil).exit()
+	neighbour, heir := sit(t, folder, 4, nil), sit(t, folder, 5, nil)
+	defer neighbour.exit()
 	defer heir.exit()
-	heir.expect(t, []uint64{2, 1})
+	neighbour.locked.Exited()
+	neighbour.wantAnswers(t, 10, 3, true)
+	for id := uint64(1); id <= 3; id++ {
+		heir.wantSeat(t, id, jury.Seat{})
+		heir.wantAnswers(t, 11, id, true)
+	}
 }
 
 func TestATornPromiseSpoilsNoOther(t *testing.T) {
@@ -90,10 +112,10 @@ func TestATornPromiseSpoilsNoOther(t *testing.T) {
 		t.Fatal(err)
 	}
 	heir := sit(t, folder, 2, nil)
-	heir.expect(t, []uint64{1}, jury.Seat{ID: 1})
-	heir.acknowledge(t, 10, 1)
+	heir.wantSeat(t, 1, jury.Seat{ID: 1})
+	heir.wantAnswers(t, 10, 1, true)
 	heir.exit()
 	last := sit(t, folder, 3, nil)
 	defer last.exit()
-	last.expect(t, []uint64{2, 1}, jury.Seat{ID: 2}, jury.Seat{ID: 1, Refused: []uint64{10}})
+	last.wantSeat(t, 1, jury.Seat{ID: 1, Refused: []uint64{10}})
 }

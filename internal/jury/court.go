@@ -17,9 +17,11 @@ type Config struct {
 	// Apply gets the directory's changes, less the departures of holders that live on their juries.
 	Apply func([]directory.Change, clock.Time)
 	// Acknowledge and Report start the calls of [directory.Clerk], and repeat them until they succeed.
-	// What they say for a juror must be in its [Seat] first.
+	// What they say for a juror must be in its [Seat] first, or else that must be gone.
 	Acknowledge func([]directory.Acknowledgement)
 	Report      func(directory.Report)
+	// Claim tries to get the seat of a juror that has exited, and then calls [Court.Inherit].
+	Claim func(id uint64)
 	// KeepsResults reports whether a stage has results that a resume may come for. It may be nil.
 	KeepsResults func() bool
 }

@@ -100,7 +100,7 @@ func (c *Court) MayVisit(i Invitation, mayStartAnew func(clock.Time) bool, now c
 	if c.wokeInVain(now) {
 		return true
 	}
-	if c.KeepsInstance(now) && c.awaitsHeirs(i.Juror) {
+	if c.KeepsInstance(now) && isMadeUp(i.From.Identity) && c.awaitsHeirs(i.Juror) {
 		return false
 	}
 	if i.Stranded && c.links.Identity().Name == "" {

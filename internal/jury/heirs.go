@@ -23,15 +23,23 @@ type Seat struct {
 // Inherit takes a seat. No other process may answer for it while this one runs.
 func (c *Court) Inherit(seat Seat, now clock.Time) {
 	j := &c.juror
+	if j.answeredFor[seat.ID] { // while the claim was under way, so the seat may lack that
+		return
+	}
 	j.inherited[seat.ID] = seat.Incarnation
 	for _, key := range seat.Refused {
 		j.refused[key] = now
 	}
 }
 
-// mayVouchAs reports whether an inherited seat is free to vouch for an incarnation.
-func (j *juror) mayVouchAs(seat, incarnation uint64) bool {
+// mayVouchAs reports whether an inherited seat is free to vouch for an incarnation. A seat is claimed only once a
+// holder asks for it, since gateways of other clusters may share the folder, and would never see its marks.
+func (c *Court) mayVouchAs(seat, incarnation uint64) bool {
+	j := &c.juror
 	only, inherited := j.inherited[seat]
+	if _, exited := j.exited[seat]; exited && !inherited && !j.answeredFor[seat] {
+		c.config.Claim(seat)
+	}
 	return inherited && (only == 0 || only == incarnation)
 }
 
@@ -40,18 +48,16 @@ func mayBeHeir(gateway directory.Juror, of *contact) bool {
 	return of.seated && gateway.ID != 0 && gateway.ID != of.ID && gateway.Host == of.Host
 }
 
-// asksAsHeir reports whether a gateway is asked in a juror's place. Most that have a real name are only its
-// neighbours, so those are asked last.
-func (c *Court) asksAsHeir(s *link.Session, of *contact, now clock.Time) bool {
-	likely := isMadeUp(s.Peer().Identity) || s.Juror().ID == of.heir
-	return mayBeHeir(s.Juror(), of) && (likely || !c.links.Leased(now) && !c.reaches(of))
+// asksAsHeir reports whether a gateway is asked in a juror's place. One that has had the directory has told it of the exit.
+func asksAsHeir(s *link.Session, of *contact) bool {
+	return mayBeHeir(s.Juror(), of) && (isMadeUp(s.Peer().Identity) || s.Juror().ID == of.heir)
 }
 
 // askHeirs sends an ask to the gateways that may have a juror's seat.
 func (c *Court) askHeirs(juror *contact, a ask) {
 	a.seat = juror.ID
 	c.links.Each(func(s *link.Session) {
-		if s.Connected() && !s.Ended() && c.asksAsHeir(s, juror, a.at) {
+		if s.Connected() && !s.Ended() && asksAsHeir(s, juror) {
 			c.send(s, a)
 		}
 	})

@@ -195,7 +195,7 @@ func (c *Court) Met(s *link.Session, now clock.Time) {
 			c.send(s, ask{key: jury.Key, lease: c.tenure.length, at: now})
 		}
 		for _, id := range jury.Jurors {
-			if juror := c.contacts[id]; juror != nil && c.asksAsHeir(s, juror, now) {
+			if juror := c.contacts[id]; juror != nil && asksAsHeir(s, juror) {
 				c.send(s, ask{key: jury.Key, seat: id, lease: c.tenure.length, at: now})
 			}
 		}

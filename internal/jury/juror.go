@@ -22,6 +22,7 @@ type juror struct {
 	refused              map[uint64]clock.Time // the keys that it has acknowledged, and when
 	exited               map[uint64]clock.Time // the jurors that it answers for, and since when
 	inherited            map[uint64]uint64     // the Seat.Incarnation of those that it vouches for too
+	answeredFor          map[uint64]bool       // the jurors in whose place it has told the directory anything
 	// incarnations are those that it has seen since its last report, the present one last.
 	// Once it has made a report, it vouches for no other.
 	incarnations []uint64
@@ -36,7 +37,7 @@ type juror struct {
 func newJuror() juror {
 	return juror{
 		byKey: map[uint64]clock.Time{}, byIncarnation: map[uint64]clock.Time{}, refused: map[uint64]clock.Time{}, exited: map[uint64]clock.Time{},
-		inherited: map[uint64]uint64{}, exitsDueAt: clock.Never, dueAt: clock.Never,
+		inherited: map[uint64]uint64{}, answeredFor: map[uint64]bool{}, exitsDueAt: clock.Never, dueAt: clock.Never,
 	}
 }
 
@@ -52,7 +53,7 @@ func (c *Court) vouch(holder link.Peer, a ask, now clock.Time) bool {
 	if j.reported && !slices.Contains(j.incarnations, incarnation) {
 		return false
 	}
-	if a.seat != 0 && !j.mayVouchAs(a.seat, incarnation) {
+	if a.seat != 0 && !c.mayVouchAs(a.seat, incarnation) {
 		return false
 	}
 	if e := c.docket.entries[holder.Name]; e != nil {
@@ -113,7 +114,7 @@ func (c *Court) acknowledgeMarks(now clock.Time) {
 			if !j.reached(c.vouchersEnd(id, e.mark), now) {
 				return false
 			}
-			ids = append(ids, id)
+			ids, j.answeredFor[id] = append(ids, id), true
 			return true
 		})
 		if slices.ContainsFunc(ids, c.sitsAs) {
@@ -176,6 +177,9 @@ func (c *Court) reportIfDone(now clock.Time) {
 		j.exitsDueAt = clock.Never
 		for id := range j.inherited {
 			j.inherited[id] = j.present()
+		}
+		for id := range j.exited {
+			j.answeredFor[id] = true
 		}
 		c.config.Report(directory.Report{Incarnation: j.present(), Done: slices.Sorted(maps.Keys(j.exited))})
 	}

@@ -1,16 +1,16 @@
 // Package lifelock proves that a process has ended. Each keeps a file locked for as long as it runs,
-// and the kernel lets go of the lock when it ends, or its machine does. Whoever locks it next inherits its [Seat].
+// and the kernel lets go of the lock when it ends, or its machine does.
 package lifelock
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -18,18 +18,17 @@ import (
 // maxKept is how many files of processes that have ended a machine keeps. Older ones are removed.
 const maxKept = 256
 
-// maxInherited is how many seats a process takes over, the newest first. It gives the others up.
-const maxInherited = 16
-
 // fileName has the time of the start, so that files sort by it, and the id.
 const fileName = "%016x-%016x.lock"
 
-// Lock is one process's file. It is not safe for concurrent use.
+// Lock is one process's file. It is safe for concurrent use.
 type Lock struct {
 	file         *os.File
 	folder, path string
-	id           uint64
-	inherited    map[uint64]*os.File
+
+	mu        sync.Mutex
+	ended     map[uint64]sighting
+	inherited map[uint64]*os.File // the locks that it holds for their seats
 }
 
 // Take locks a new file. Each host has a folder of its own, since a lock on another machine's file, or on a copy, proves nothing.
@@ -49,62 +48,32 @@ func Take(folder, host string, id uint64) (*Lock, error) {
 	if err = cmp.Or(err, file.Sync()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &Lock{file, folder, path, id, map[uint64]*os.File{}}, nil
+	return &Lock{file: file, folder: folder, path: path, ended: map[uint64]sighting{}, inherited: map[uint64]*os.File{}}, nil
 }
 
-// OpenSeat gives the process a seat. From then on, it must put every promise there before it makes it.
-func (l *Lock) OpenSeat() (*Seat, error) { return openSeat(l.path, l.id, os.O_CREATE) }
-
-// Exited returns the ids of the processes that have had a lock in this folder, and have ended. It inherits the seats
-// that they have left, and returns the new ones. An id whose seat another process has is left to that one.
-func (l *Lock) Exited() (ids []uint64, seats []*Seat) {
+// Exited returns the ids of the processes that have had a lock in this folder, and have ended. It leaves out those
+// whose seats other processes have.
+func (l *Lock) Exited() (ids []uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	files, _ := os.ReadDir(l.folder) // what cannot be read proves nothing
 	for _, file := range slices.Backward(files) {
 		var began, id uint64
 		path := filepath.Join(l.folder, file.Name())
-		if _, err := fmt.Sscanf(file.Name(), fileName, &began, &id); err != nil {
-			continue
-		}
-		if seat := l.inherit(path, id); seat != nil {
-			seats = append(seats, seat)
-		}
-		switch {
-		case l.inherited[id] == nil && (hasSeat(path) || !isUnlocked(path)):
-		case len(ids) < maxKept || l.inherited[id] != nil:
+		switch _, err := fmt.Sscanf(file.Name(), fileName, &began, &id); {
+		case l.inherited[id] != nil && err == nil:
 			ids = append(ids, id)
+		case err != nil || !isUnlocked(path):
+		case len(ids) < maxKept:
+			ids = append(ids, id)
+			l.sight(id, path)
 		default:
+			delete(l.ended, id)
+			_ = os.Remove(seatPath(path))
 			_ = os.Remove(path) // another process may have been quicker
 		}
 	}
-	return ids, seats
-}
-
-// inherit takes the seat of a process that has ended, if it has left one, and keeps its file locked.
-func (l *Lock) inherit(path string, id uint64) *Seat {
-	if id == l.id || l.inherited[id] != nil || !hasSeat(path) {
-		return nil
-	}
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
-	if err != nil {
-		return nil
-	}
-	if syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil {
-		seat, err := openSeat(path, id, 0)
-		if err == nil && len(l.inherited) < maxInherited {
-			l.inherited[id] = file
-			return seat
-		}
-		if err == nil {
-			_ = seat.giveUp() // or else the next look tries again
-		}
-	}
-	_ = file.Close() // nothing was written
-	return nil
-}
-
-func hasSeat(lock string) bool {
-	_, err := os.Stat(seatPath(lock))
-	return !errors.Is(err, fs.ErrNotExist)
+	return ids
 }
 
 // Note puts a text into the file, over the last one, which must be no longer. A loss of power may leave an earlier one.
@@ -127,17 +96,26 @@ func (l *Lock) Notes() (notes []string) {
 	return notes
 }
 
-func isUnlocked(path string) bool {
+func tryLock(path string, how int) (*os.File, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return false
+		return nil, err
 	}
-	defer file.Close()
-	return syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) == nil
+	if err := syscall.Flock(int(file.Fd()), how|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func isUnlocked(path string) bool {
+	file, err := tryLock(path, syscall.LOCK_SH)
+	return err == nil && file.Close() == nil
 }
 
 // Close counts as the process's end.
 func (l *Lock) Close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	for _, file := range l.inherited {
 		_ = file.Close() // nothing was written
 	}

@@ -72,8 +72,9 @@ func (p *process) openCourt() {
 			p.promise(report.Done, func(seat *jury.Seat) { seat.Incarnation = report.Incarnation })
 			p.tellDirectory(func() { w.directory.report(report) })
 		},
+		Claim: func(id uint64) { p.later(w.latency, func(now clock.Time) { p.inherit(id, now) }) },
 	})
-	p.seat = seat{jury.Seat{ID: uint64(p.pid)}, p}
+	p.seat = seat{Seat: jury.Seat{ID: uint64(p.pid)}, holder: p}
 	p.noteExits(p.clock())
 	p.followExits()
 	w.after(0, p.keepDeal)
@@ -100,13 +101,27 @@ func (p *process) tellDirectory(call func()) {
 // seat is a juror's file, and the last process that has locked it.
 type seat struct {
 	jury.Seat
-	holder *process
+	holder  *process
+	removed bool
 }
 
 func (p *process) promise(jurors []uint64, write func(*jury.Seat)) {
 	for _, other := range p.world.processes {
-		if other.seat.holder == p && slices.Contains(jurors, other.seat.ID) {
+		switch {
+		case !slices.Contains(jurors, other.seat.ID):
+		case other.seat.holder == p:
 			write(&other.seat.Seat)
+		default:
+			other.seat.removed = true
+		}
+	}
+}
+
+func (p *process) inherit(id uint64, now clock.Time) {
+	for _, old := range p.world.processes {
+		if old.seat.ID == id && old.seat.holder.dead && !old.seat.removed {
+			old.seat.holder = p
+			p.court.Inherit(old.seat.Seat, now)
 		}
 	}
 }
@@ -115,14 +130,7 @@ func (p *process) promise(jurors []uint64, write func(*jury.Seat)) {
 func (p *process) noteExits(now clock.Time) {
 	var ids []uint64
 	for _, old := range p.world.processes {
-		if !old.dead || old.name != p.name || old.folderLost {
-			continue
-		}
-		if old.seat.holder.dead {
-			old.seat.holder = p
-			p.court.Inherit(old.seat.Seat, now)
-		}
-		if old.seat.holder == p {
+		if old.dead && old.name == p.name && !old.folderLost && (old.seat.holder.dead || old.seat.holder == p) {
 			ids = append(ids, uint64(old.pid))
 		}
 	}
