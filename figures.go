@@ -50,6 +50,8 @@ type HolderStats struct {
 	// Steps, Rebuilt, Copied, Reused and Fenced count positions.
 	Steps, Rebuilt, Copied, Reused, Fenced uint64
 	Batches, Declined, Diverged            uint64
+	// Drafts counts the positions that ran on a guess. DraftsKept counts those that were right, which are among the Steps.
+	Drafts, DraftsKept uint64
 	// FailedCalls counts the engine's errors and panics, and Preemptions the times that a generation
 	// had to give up its memory for an older one.
 	FailedCalls, Preemptions uint64

@@ -25,6 +25,8 @@ type Builtin struct {
 	Positions       int           `default:"131072" help:"The most positions of one generation, prompt and output together."`
 	HeavyStage      int           `default:"0" help:"The stage that --heavy-factor makes dearer."`
 	HeavyFactor     int           `default:"1" help:"Multiplies that stage's work and call cost, for a pipeline of unequal stages. The tokens stay the same."`
+	Drafts          int           `default:"0" help:"The most guessed tokens that go with a stream's next one. The tokens stay the same. Use it with --repeats."`
+	Repeats         int           `default:"0" help:"The percentage of tokens that repeat earlier ones, so that drafts can guess them."`
 }
 
 // Open implements [ModelFlags].
@@ -37,6 +39,7 @@ func (b *Builtin) Open(ctx context.Context) (Model, error) {
 		return fake.New(fake.Config{
 			Stages: b.Stages, Work: b.Work, StateBytes: b.StateBytes, ActivationBytes: b.ActivationBytes,
 			StepDelay: b.StepDelay, CallCost: b.CallCost, Positions: b.Positions, HeavyStage: b.HeavyStage, HeavyFactor: b.HeavyFactor,
+			Drafts: b.Drafts, Repeats: b.Repeats,
 		})
 	case "tiny":
 		return tiny.New(b.Stages)

@@ -221,6 +221,9 @@ type Step struct {
 	// PromptLength is the length of the prompt. The last stage may skip [Step.SetToken] for
 	// positions below PromptLength-1, because nobody reads their tokens.
 	PromptLength int
+	// Drafts is how many of the last positions are guesses, for an engine that is [Drafting]. The last stage may
+	// skip [Step.SetToken] from the first one on whose token is not the one that it gave at the position before.
+	Drafts int
 	// In and Out hold Count inputs and outputs of equal size, back to back.
 	In, Out []byte
 	// Notes is nil until [Step.SetNote], and then has an entry for each position.

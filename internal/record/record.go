@@ -90,6 +90,10 @@ const (
 	Bound
 	// Spoiled: the call for the positions failed, so they have no results. Binding still delivers its earlier ones.
 	Spoiled
+	// Drafted: the model was called for positions as drafts, with the step before them.
+	Drafted
+	// Kept: the inputs of drafts have come, so their outputs enter the log with no other call.
+	Kept
 )
 
 // Events of a reader: a holder, or an owner, for which Binding is 0 and Stage is the number of stages.
@@ -101,6 +105,8 @@ const (
 	Copied
 	// Fenced: the reader threw the positions away, because Source was sealed or replaced.
 	Fenced
+	// Foreseen: the owner took the tokens that drafts gave at the positions, ahead of Source's log.
+	Foreseen
 )
 
 // Inexact marks the generations of a model whose rebuilds may give other outputs.

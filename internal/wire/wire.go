@@ -101,6 +101,7 @@ const (
 	kindFoundTurn
 	kindLend
 	kindTranscribed
+	kindDrafted
 )
 
 var makers = [...]func() Message{
@@ -124,7 +125,7 @@ var makers = [...]func() Message{
 	kindAnswers: maker[Answers], kindPages: maker[Pages],
 	kindClaim: maker[Claim], kindClaimed: maker[Claimed], kindUnclaim: maker[Unclaim],
 	kindFindTurn: maker[FindTurn], kindFoundTurn: maker[FoundTurn], kindLend: maker[Lend],
-	kindTranscribed: maker[Transcribed],
+	kindTranscribed: maker[Transcribed], kindDrafted: maker[Drafted],
 }
 
 func maker[T any, P interface {

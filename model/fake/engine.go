@@ -120,12 +120,14 @@ func (e *engine) advance(s *state, step *model.Step, offset int) {
 	s.growing.Unlock()
 
 	out := h.sum(append(append(h.message(), s.latest[:]...), 1))
-	switch {
-	case e.stage < e.model.spec.Stages-1:
+	if e.stage < e.model.spec.Stages-1 {
 		repeat(step.Output(offset), &out)
-	case s.sampler == nil:
+		return
+	}
+	e.model.followCycle(&out, step.Position+offset)
+	if s.sampler == nil {
 		step.SetToken(offset, model.Token(binary.BigEndian.Uint16(out[:])))
-	default:
+	} else {
 		s.sampler.sample(step, offset, &out)
 	}
 }

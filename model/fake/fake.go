@@ -57,6 +57,11 @@ type Config struct {
 	Positions int
 	// Stage HeavyStage takes HeavyFactor times the Work and the CallCost of the others, and gives the same tokens. Zero means 1.
 	HeavyStage, HeavyFactor int
+	// Drafts is as in [model.Drafting]. It is off by default, since the model's pace is one token a pass. Turn it on with
+	// Repeats to try drafts, which gain up to that many tokens more in a pass. See journal/several-tokens-a-pass.md.
+	Drafts int
+	// Repeats is the percentage of tokens that follow a short cycle, and so can be guessed. It changes the tokens.
+	Repeats int
 }
 
 // Defaults returns the settings that the baton command uses.
@@ -70,6 +75,7 @@ type Model struct {
 	work                    int
 	callCost                time.Duration
 	heavyStage, heavyFactor int
+	drafts, repeats         int
 	states                  *blocks.Pool
 }
 
@@ -109,9 +115,18 @@ func New(config Config) (*Model, error) {
 	if config.HeavyFactor < 0 || config.HeavyFactor > maxHeavyFactor {
 		return nil, fmt.Errorf("heavy factor is %d, want 1 to %d", config.HeavyFactor, maxHeavyFactor)
 	}
+	if config.Drafts < 0 || config.Drafts > model.MaxDrafts {
+		return nil, fmt.Errorf("drafts is %d, want 0 to %d", config.Drafts, model.MaxDrafts)
+	}
+	if config.Repeats < 0 || config.Repeats > 100 {
+		return nil, fmt.Errorf("repeats is %d, want 0 to 100", config.Repeats)
+	}
+	if config.Repeats > 0 {
+		spec.Settings += fmt.Sprintf(" repeats=%d", config.Repeats)
+	}
 	return &Model{
 		spec: spec, work: config.Work, callCost: config.CallCost, states: blocks.NewPool(config.StateBytes),
-		heavyStage: config.HeavyStage, heavyFactor: max(config.HeavyFactor, 1),
+		heavyStage: config.HeavyStage, heavyFactor: max(config.HeavyFactor, 1), drafts: config.Drafts, repeats: config.Repeats,
 	}, nil
 }
 

@@ -36,8 +36,8 @@ func Run(t *testing.T, m model.Model) {
 // and from a copy of their state. The same calls must export the same bytes too.
 // An inexact model must instead keep three in four of its likeliest tokens.
 //
-// It also tries what the model declares: [model.Spec.StateIgnoresSampling], [model.Limits], [model.Overlapping], [model.Forking], a
-// [model.StepError] if a token outside the vocabulary brings one, a [model.Tokenizer], and those of
+// It also tries what the model declares: [model.Spec.StateIgnoresSampling], [model.Limits], [model.Overlapping], [model.Forking],
+// [model.Drafting], a [model.StepError] if a token outside the vocabulary brings one, a [model.Tokenizer], and those of
 // [model.Spec.Fields] that the OpenAI API defines, with their notes and a [model.Interpreter].
 func Check(m model.Model) (err error) {
 	defer func() {
@@ -82,6 +82,9 @@ func Check(m model.Model) (err error) {
 			return fmt.Errorf("stage %d: %w", stage, err)
 		}
 		if err := c.checkForks(stage); err != nil {
+			return fmt.Errorf("stage %d: %w", stage, err)
+		}
+		if err := c.checkDrafts(stage); err != nil {
 			return fmt.Errorf("stage %d: %w", stage, err)
 		}
 		if err := c.checkLimits(stage); err != nil {

@@ -105,6 +105,17 @@ func (a *Array) PrefetchLast() {
 // Commit adds the first count records of the last Space. With -1, it turns the last record back into space.
 func (a *Array) Commit(count int) { a.length += count }
 
+// Truncate drops the records from length on, of which none may be shared, forked or lent.
+func (a *Array) Truncate(length int) {
+	shift := a.pool.shift
+	kept := (length + 1<<shift - 1) >> shift
+	a.giveBack(kept, len(a.blocks))
+	a.blocks, a.last, a.length = a.blocks[:kept], nil, length
+	if kept > 0 {
+		a.last = a.pool.bytes(a.blocks[kept-1])
+	}
+}
+
 // Append adds count records, copied from src.
 func (a *Array) Append(src []byte, count int) {
 	for count > 0 {

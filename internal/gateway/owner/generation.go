@@ -155,6 +155,7 @@ type Generation struct {
 	rest        *rest        // nil while it has a client
 	in          flow.Inlet   // from the last stage
 	inSum       uint32
+	drafts      drafts
 	tainted     bool // a maker that it has just gained is convicted
 	slots       []slot
 	progressAt  clock.Time
@@ -423,6 +424,7 @@ func (o *Owner) unroute(g *Generation, ending record.Ending, leaves wire.Unbind,
 	g.in.Seal(&o.coder)
 	o.byID.Delete(g.id)
 	g.id, g.held, g.transcripts, leaves.Delivered = 0, 0, nil, g.in.Cursor
+	g.drafts = drafts{}
 	var standbys []uint32
 	isTurn := len(leaves.Keys) > 0 && !leaves.Preempted
 	// Backwards, so that all stages have the turn before the first tells other owners of it.

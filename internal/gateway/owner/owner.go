@@ -166,7 +166,11 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	switch m := message.(type) {
 	case *wire.Data:
 		if !o.detours.passToReader(m.Pair, bytes) {
-			return o.takeTokens(s, m, payload, now)
+			return o.takeTokens(s, m, payload, nil, now)
+		}
+	case *wire.Drafted:
+		if !o.detours.passToReader(m.Pair, bytes) {
+			return o.takeDrafted(s, m, payload, now)
 		}
 	case *wire.Subscribe:
 		if m.SourceStage() >= 0 {

@@ -107,6 +107,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	} else {
 		o.counts.Handovers++
 	}
+	order.Resume = max(order.Resume, g.drafts.prepareHeir(g.Length()))
 	g.stopSeeking(stage)
 	slot.survived = max(slot.survived, slot.mostCopied())
 	old.notePassedOn(max(order.Resume, slot.mostCopied()))

@@ -39,8 +39,8 @@ func (o *Owner) Preview(messages [][]byte) {
 	}
 }
 
-// takeTokens reads the last stage's log, where each position has the token that follows it.
-func (o *Owner) takeTokens(s *link.Session, m *wire.Data, payload []byte, now clock.Time) error {
+// takeTokens reads the last stage's log, where each position has the token that follows it. The tokens of drafts may follow that.
+func (o *Owner) takeTokens(s *link.Session, m *wire.Data, payload, drafted []byte, now clock.Time) error {
 	g := o.byID.Get(m.Reader)
 	if g == nil || m.Count == 0 {
 		return nil
@@ -71,15 +71,22 @@ func (o *Owner) takeTokens(s *link.Session, m *wire.Data, payload []byte, now cl
 	if g.Held() || g.preempted || g.rest != nil {
 		o.config.Policy.Changed(g)
 	}
-	for position := max(m.From, g.Length()-1); position < m.From+m.Count && g.id != 0; position++ {
+	if m.From < g.drafts.accepted.To && !g.repeatsDrafts(m.From, tokens) {
+		o.distrustRoute(g, now)
+	}
+	length := g.Length()
+	for position := max(m.From, length-1); position < m.From+m.Count && g.id != 0; position++ {
 		var own []byte
 		if position == m.From+m.Count-1 {
 			own = note
 		}
 		o.takeToken(g, binary.LittleEndian.Uint32(tokens[(position-m.From)*model.TokenBytes:]), own, now)
 	}
-	if g.id != 0 && m.From < g.left.passed {
-		o.pumpReaders(g) // see readable
+	if len(drafted) > 0 && g.Length() > length {
+		o.acceptDrafts(g, s, drafted, now)
+	}
+	if g.id != 0 && (g.Length() > length || m.From < g.left.passed) { // see readable
+		o.pumpReaders(g)
 	}
 	if g.id != 0 && g.slots[len(g.slots)-1].current.phase == yielded {
 		o.repair(g, now)
@@ -117,11 +124,14 @@ func (o *Owner) takeToken(g *Generation, token model.Token, note []byte, now clo
 	case g.Length() == g.lastLength():
 		o.end(g, nil, g.ending.endOfText, now)
 	case !confirmed:
-		o.recordLoss(g.slots[0].current, record.CallFailed, now)
-		o.startAfresh(g, wire.Unbind{}, now)
-	default:
-		o.pumpReaders(g)
+		o.distrustRoute(g, now)
 	}
+}
+
+// distrustRoute is for a last stage that gives another token than the history has. Any stage may be at fault.
+func (o *Owner) distrustRoute(g *Generation, now clock.Time) {
+	o.recordLoss(g.slots[0].current, record.CallFailed, now)
+	o.startAfresh(g, wire.Unbind{}, now)
 }
 
 func (o *Owner) endsText(g *Generation, token model.Token) bool {

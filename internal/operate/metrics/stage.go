@@ -21,6 +21,8 @@ func Stage(stage *baton.Stage, config baton.StageConfig, version string) http.Ha
 		s.split("stage_positions_total", "Positions by how the stage got their state. Only a step is new work.", "kind", map[string]uint64{
 			"step": stats.Steps, "rebuilt": stats.Rebuilt, "copied": stats.Copied, "reused": stats.Reused,
 		})
+		s.add("stage_drafts_total", "Positions that ran on a guess of their token.", float64(stats.Drafts))
+		s.add("stage_drafts_kept_total", "Those that were right. They count as steps too.", float64(stats.DraftsKept))
 		s.add("stage_diverged_total", "Rebuilds that did not give what the lost stage had given.", float64(stats.Diverged))
 		s.add("stage_checks_total", "Answers to made-up inputs, by which the engine is compared with its peers.", float64(stats.Checks))
 		s.add("stage_check_seconds_total", "The model's time for those.", stats.Checking.Seconds())

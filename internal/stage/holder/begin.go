@@ -20,7 +20,7 @@ func (j *Job) Preparing() bool { return j.preparing }
 // needsPreparing reports whether the engine has anything to do but the job's steps.
 func (j *Job) needsPreparing() bool {
 	isNew := func(b *binding) bool { return b.state == nil }
-	return len(j.closing)+len(j.forks)+len(j.transfers) > 0 || j.canary != nil || j.vetting != nil || slices.ContainsFunc(j.bindings, isNew)
+	return len(j.closing)+len(j.forks)+len(j.transfers)+len(j.truncations) > 0 || j.canary != nil || j.vetting != nil || slices.ContainsFunc(j.bindings, isNew)
 }
 
 // Prepare does all of the job but its steps. Like Run, it touches only the states and buffers that Next pinned for it.
@@ -48,6 +48,9 @@ func (j *Job) Prepare(engine model.Engine) {
 	}
 	if len(j.steps) > 0 {
 		j.err = guard.Call(func() error {
+			for _, t := range j.truncations {
+				t.run(engine)
+			}
 			for _, b := range j.bindings {
 				if b.state == nil {
 					b.stateIn(engine)
@@ -100,7 +103,12 @@ func (h *Holder) countSteps(job *Job, now clock.Time) {
 		if b.rebuilds() {
 			kind, counter = record.Rebuilt, &h.stats.Rebuilt
 		}
-		*counter += uint64(step.Count)
-		h.record(kind, b, step.Position, step.Count, 0, now)
+		count := step.Count - step.Drafts
+		*counter += uint64(count)
+		h.record(kind, b, step.Position, count, 0, now)
+		if step.Drafts > 0 {
+			h.stats.Drafts += uint64(step.Drafts)
+			h.record(record.Drafted, b, step.Position+count, step.Drafts, 0, now)
+		}
 	}
 }

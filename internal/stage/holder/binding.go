@@ -123,6 +123,7 @@ type contents struct {
 	state      model.State  // nil until the first job
 	stateless  bool         // see handBack
 	failed     bool         // a call with it has, or its rebuild has diverged
+	drafts     *drafts
 	log        blocks.Array
 	logSums    sums
 	tokensFrom int      // the first position whose output is surely a token of this completion, with its note

@@ -23,6 +23,7 @@ type unclosedState struct {
 }
 
 func (h *Holder) closeState(b *binding) {
+	b.drafts = nil
 	if u := &h.unclosed; b.state != nil {
 		bytes := int64(max(b.log.Len()-b.baseLength(), 0)) * int64(h.config.Spec.StateBytes)
 		u.states, u.bytes, b.state = append(u.states, unclosedState{b.state, bytes}), u.bytes+bytes, nil

@@ -43,6 +43,8 @@ type Config struct {
 	Overlaps bool
 	// ForkBlock is as in model.Forking, or 0.
 	ForkBlock int
+	// Drafts is from model.DraftsOf.
+	Drafts int
 	// WarmUpPace and WarmUpCall are as in wire.Report.
 	WarmUpPace, WarmUpCall time.Duration
 	// Sample is nil if the engine gets no made-up input, and so is not checked.
@@ -82,6 +84,8 @@ type Stats struct {
 	// Steps, Rebuilt, Copied, Reused and Fenced count positions.
 	Steps, Rebuilt, Copied, Reused, Fenced uint64
 	Batches, Declined, Diverged            uint64
+	// Drafts counts the positions that ran on a guess. DraftsKept counts those that were right, which are among the Steps.
+	Drafts, DraftsKept uint64
 	// FailedCalls counts the engine's errors and panics, and Preemptions the times that a generation
 	// had to give up its memory for an older one.
 	FailedCalls, Preemptions uint64
@@ -155,6 +159,8 @@ type Holder struct {
 	transcripts   transcripts
 	outgoing      outgoing
 	introductions introductions
+
+	draftedPayload []byte // room for one
 
 	copyWindows map[*link.Session]*copyWindow
 	unheard     map[*link.Session]clock.Time // see checkLinks
@@ -241,6 +247,8 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	switch m := message.(type) {
 	case *wire.Data:
 		return h.takeData(s, m, payload, now)
+	case *wire.Drafted:
+		return h.takeDrafted(s, m, payload, now)
 	case *wire.Repeat:
 		return h.takeRepeat(s, m, now)
 	case *wire.Copy:

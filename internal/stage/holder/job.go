@@ -22,21 +22,22 @@ type Job struct {
 	// Long is set if the job may take over longJob.
 	Long bool
 
-	closing    []model.State
-	forks      []fork
-	transfers  []transfer
-	steps      []model.Step
-	caller     model.Caller
-	bindings   []*binding // of steps
-	ids        []uint64   // of those, which change if a resume takes them over
-	gathered   []bool     // by step: its In and Out are in scratch, since they span blocks
-	scratch    []byte
-	stateBytes int
-	canary     ownCall     // in place of all other work but closing
-	vetting    ownCall     // see wire.Vetted
-	vetted     atomic.Bool // the engine has passed that
-	returned   atomic.Bool // from a Close or a NewState, since returnedAt
-	err        error       // of the steps, or of the canary
+	closing     []model.State
+	forks       []fork
+	truncations []truncation // of steps
+	transfers   []transfer
+	steps       []model.Step
+	caller      model.Caller
+	bindings    []*binding // of steps
+	ids         []uint64   // of those, which change if a resume takes them over
+	gathered    []bool     // by step: its In and Out are in scratch, since they span blocks
+	scratch     []byte
+	stateBytes  int
+	canary      ownCall     // in place of all other work but closing
+	vetting     ownCall     // see wire.Vetted
+	vetted      atomic.Bool // the engine has passed that
+	returned    atomic.Bool // from a Close or a NewState, since returnedAt
+	err         error       // of the steps, or of the canary
 
 	phase                  phase
 	took, vettingTook      time.Duration
@@ -92,6 +93,11 @@ func (h *Holder) addStep(b *binding, most int, mayGather bool) int {
 	if gather {
 		count, in, out = most, job.space(most*h.inBytes), job.space(most*h.outBytes)
 		b.inputs.copyTo(in, position, count, h.inBytes)
+	}
+	if b.drafts != nil {
+		if t := b.dropDrafts(position); t.state != nil {
+			job.truncations = append(job.truncations, t)
+		}
 	}
 	b.stepping = true
 	b.pins++
@@ -210,12 +216,13 @@ func (h *Holder) finishJob(job *Job, tellScheduler finisher, now clock.Time) {
 	h.evictBatch(0, now)
 	tellScheduler(job.took-job.vettingTook, job.failed() || job.untimed, now)
 	clear(job.closing)
+	clear(job.truncations)
 	clear(job.transfers)
 	clear(job.steps)
 	clear(job.bindings)
 	*job = Job{
 		closing: job.closing[:0], transfers: job.transfers[:0], steps: job.steps[:0], bindings: job.bindings[:0],
-		ids: job.ids[:0], gathered: job.gathered[:0], scratch: job.scratch[:0], caller: job.caller,
+		ids: job.ids[:0], gathered: job.gathered[:0], scratch: job.scratch[:0], truncations: job.truncations[:0], caller: job.caller,
 	}
 }
 
@@ -251,13 +258,16 @@ func (h *Holder) failStep(b *binding, step *model.Step, failure wire.Dropped, no
 	b.stepping = false
 	owes := b.owner != nil && b.refills == nil && step.Position < b.known && step.Position > b.inherited
 	if h.failState(b, owes, failure, now); !b.dropped {
-		h.record(record.Spoiled, b, step.Position, step.Count, 0, now)
+		h.record(record.Spoiled, b, step.Position, step.Count-step.Drafts, 0, now)
 	}
 }
 
 func (h *Holder) finishStep(b *binding, step *model.Step, gathered bool, now clock.Time) {
 	b.stepping, b.queued = false, false
 	if !b.dropped && !b.stateless {
+		if step.Drafts > 0 {
+			h.holdDrafts(b, step)
+		}
 		if step.Notes != nil {
 			h.keepNotes(b, step.Position, step.Notes)
 		}

@@ -57,6 +57,9 @@ func (b *binding) noteAt(position int) string {
 // sendOutputs sends a reader the released outputs that it lacks, and reports whether its link is congested.
 // Each token that the owner may lack goes by itself, with its note.
 func (h *Holder) sendOutputs(b *binding, f *feed) (congested bool) {
+	if b.drafts != nil && h.sendDrafted(b, f) {
+		return false
+	}
 	if b.notes == nil {
 		return f.PumpWith(&b.log, h.sumsToSend(b), b.released)
 	}

@@ -207,10 +207,15 @@ func (h *Holder) takeRepeat(s *link.Session, m *wire.Repeat, now clock.Time) err
 // accepted does what follows when a binding's cursor has moved over a message.
 func (h *Holder) accepted(b *binding, s *link.Session, m *wire.Data, now clock.Time) {
 	b.presumed = false // its source has checked what it began with
+	h.recordRead(record.Accepted, b, s, m, b.inSums.at[m.From+m.Count], now)
+	if b.drafts != nil {
+		if h.keepDrafts(b, now); b.owner == nil {
+			return
+		}
+	}
 	if m.Count > 1 && b.role == wire.Current && b.in.Cursor > max(b.resume, b.known-1, b.computed())+1 {
 		b.known, b.target, b.urgent = b.in.Cursor, max(b.target, b.in.Cursor), true // its owner has learned them from a transcript
 	}
-	h.recordRead(record.Accepted, b, s, m, b.inSums.at[m.From+m.Count], now)
 	h.finishSeal(b)
 	h.finishYield(b)
 	h.schedule(b, now)

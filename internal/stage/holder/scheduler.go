@@ -231,6 +231,9 @@ func (b *binding) loading() bool { return b.loadFrom < b.loadTo }
 
 // schedule offers a binding to the scheduler if it has work.
 func (h *Holder) schedule(b *binding, now clock.Time) {
+	if b.drafts != nil {
+		h.keepDrafts(b, now)
+	}
 	if b.queued {
 		return
 	}

@@ -26,6 +26,7 @@ type transfer struct {
 	base         *binding // the prefix that is forked for to, in place of any bytes
 	feed         *feed
 	start, count int
+	truncation   truncation // of to, before all else
 	bytes        []byte
 	lent         *exportBuffer // holds bytes, unless the job does
 	all          bool          // the source had no more when the transfer began
@@ -65,6 +66,9 @@ func (h *Holder) addTransfer(t transfer) []byte {
 		t.bytes = job.space(t.count * h.copyBytes)
 	}
 	job.transferred += t.count
+	if t.to != nil && t.to.drafts != nil {
+		t.truncation = t.to.dropDrafts(t.start)
+	}
 	b := t.binding()
 	b.pins++
 	if t.from != nil && t.to != nil {
@@ -108,6 +112,7 @@ func (t *transfer) run(engine model.Engine, stateBytes int) error {
 	if t.to == nil {
 		return nil
 	}
+	t.truncation.run(engine)
 	return t.to.stateIn(engine).Import(state, t.count)
 }
 

@@ -16,7 +16,7 @@ import (
 const MaxTransferBytes = 2 << 20
 
 // AddSteps adds up to some of a binding's positions to the job, if its work is of the kind that the
-// scheduler takes it for. They are all steps, or all rebuilds. With gather, positions that do not lie
+// scheduler takes it for. They are all rebuilds, or all steps and their drafts. With gather, positions that do not lie
 // together in memory are copied, instead of being left for another call.
 func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 	job, limits, now := &h.job, h.config.Limits, h.job.startedAt
@@ -42,6 +42,9 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 		most = min(most, from-position)
 	}
 	count := h.addStep(b, min(most, b.room-position, h.logLimit(b)-position, b.computable()-position), gather)
+	if h.config.Drafts > 0 && work == Token {
+		count += h.addDrafts(b, most-count)
+	}
 	h.doubt(b, position)
 	if position < b.prompt {
 		b.steppedAt = now

@@ -22,6 +22,8 @@ type Prepared struct {
 	Pace, Call time.Duration
 	// ForkBlock is as in model.Forking, or 0.
 	ForkBlock int
+	// Drafts is from model.DraftsOf.
+	Drafts int
 }
 
 // Order says which engine to load. WarmUp is as in baton.StageConfig.
@@ -89,8 +91,23 @@ func prepare(order Order, lost func(cause error)) (prepared Prepared, err error)
 	if err := checkMoves(order, prepared); err != nil {
 		return prepared, err
 	}
+	if prepared.Drafts, err = checkDrafts(order, prepared.Engine); err != nil {
+		return prepared, err
+	}
 	prepared.ForkBlock, err = checkForks(order, prepared.Engine)
 	return prepared, err
+}
+
+// checkDrafts returns the most drafts for a step. It treats an engine as checkForks does.
+func checkDrafts(order Order, engine model.Engine) (most int, err error) {
+	switch err := warmup.CheckDrafts(engine, order.Spec, order.Stage); {
+	case errors.Is(err, warmup.ErrDraftsDiffer) || errors.Is(err, model.ErrEngineLost):
+		return 0, fmt.Errorf("check stage %d: %w", order.Stage, err)
+	case err != nil:
+		order.Logger.Warn("the engine's drafts could not be checked, so streams will gain one token a pass", "error", err)
+		return 0, nil
+	}
+	return model.DraftsOf(engine, order.Spec), nil
 }
 
 // checkForks returns the engine's block. It refuses an engine whose forks would give wrong tokens, and lets one that

@@ -42,7 +42,7 @@ func (t *trial) countPositions(b *binding) {
 	for _, e := range b.entries {
 		n := int(e.to - e.from)
 		switch e.kind {
-		case record.Stepped:
+		case record.Stepped, record.Kept:
 			r.Steps += n
 		case record.Rebuilt:
 			*rebuilt += n

@@ -135,7 +135,7 @@ func (g *generation) addEntry(p *Process, e *record.Event) {
 	switch e.Kind {
 	case record.Stepped, record.Reused:
 		b.hadSteps = cmp.Or(b.hadSteps, p.last)
-	case record.Accepted, record.Fenced:
+	case record.Accepted, record.Fenced, record.Foreseen:
 		en.origin = g.origin(e.Stage-1, e)
 	case record.Copied:
 		en.origin = g.origin(e.Stage, e)

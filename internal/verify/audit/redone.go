@@ -10,7 +10,7 @@ import (
 
 // stepped is the end of the steps whose results the binding has, or is computing. It may have inherited some.
 func (b *binding) stepped() int32 {
-	end := b.reach(record.Stepped, never) - b.fruitless
+	end := b.logged()
 	for _, e := range b.entries {
 		if e.kind != record.Reused {
 			continue
@@ -35,7 +35,7 @@ func (t *trial) checkRedone(b *binding) {
 		reach := old.stepped()
 		redone = max(redone, min(reach+old.fruitless, last))
 		if old.before != nil && old.cause == record.GivenUp {
-			reach = old.reach(record.Stepped, never) - old.fruitless // a standby inherits only copies, and may lack the memory to keep them
+			reach = old.logged() // a standby inherits only copies, and may lack the memory to keep them
 		}
 		if reach > e.from && !t.failed(t.generation, old, e.from) {
 			t.fail(StepOnce, "%v stepped position %d again, though %v had stepped it and did not fail", b, e.from, old)

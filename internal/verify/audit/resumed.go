@@ -109,7 +109,7 @@ func (c *Checker) remainsOf(g *generation) *remains {
 		r.requeuedFrom = g.earlier
 	}
 	if i := slices.IndexFunc(g.bindings, (*binding).isOwner); i >= 0 {
-		r.accepted = g.bindings[i].reach(record.Accepted, never)
+		r.accepted = g.bindings[i].delivered()
 	}
 	for _, b := range g.bindings {
 		if b.isOwner() {
@@ -279,12 +279,12 @@ func (t *trial) checkRest() {
 	if !t.atRest || t.ending != record.Cancelled {
 		return
 	}
-	passed := max(t.binding(t.stages, 0).reach(record.Accepted, never), t.restedAt-1)
+	passed := max(t.binding(t.stages, 0).delivered(), t.restedAt-1)
 	if t.earlier != 0 {
 		passed = max(passed, t.madeBefore())
 	}
 	for _, b := range t.reigns {
-		if stepped := b.reach(record.Stepped, never) - b.fruitless; b.reignsLast() && b.lost == never && stepped > passed {
+		if stepped := b.logged(); b.reignsLast() && b.lost == never && stepped > passed {
 			t.fail(StepOnce, "%v had stepped up to position %d when its results were dropped, and only %d had passed every stage", b, stepped, passed)
 		}
 	}

@@ -37,6 +37,7 @@ func (t *trial) run() {
 		t.checkTurn(b)
 		t.checkRedone(b)
 	}
+	t.checkDrafts()
 	t.checkResume()
 	t.checkRest()
 	t.checkGuests()
@@ -111,7 +112,7 @@ func (t *trial) checkCursor(b *binding) {
 				t.fail(SameTokens, "%v accepted %v at cursor %d", b, e.span(), cursor)
 			}
 			cursor = e.to
-		case record.Stepped, record.Rebuilt:
+		case record.Stepped, record.Rebuilt, record.Kept:
 			if e.from < computed {
 				t.fail(StepOnce, "%v ran %v when it already had %d positions", b, e.span(), computed)
 			} else if e.from > computed || e.to > cursor {
@@ -208,7 +209,7 @@ func (t *trial) checkTurn(b *binding) {
 
 // checkHistory: the owner's history only grows, until the end, by tokens that it has accepted or that an earlier generation had made.
 func (t *trial) checkHistory() {
-	accepted := t.binding(t.stages, 0).reach(record.Accepted, never)
+	accepted := t.binding(t.stages, 0).delivered()
 	if t.followed > 0 {
 		accepted = max(accepted, min(t.followed-1, t.madeBefore()))
 	}

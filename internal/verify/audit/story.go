@@ -16,6 +16,7 @@ const maxStory = 120
 var verbs = map[record.Kind]string{
 	record.Stepped: "stepped", record.Rebuilt: "rebuilt", record.Reused: "reused", record.Emitted: "emitted",
 	record.Accepted: "accepted", record.Copied: "copied", record.Fenced: "fenced",
+	record.Drafted: "drafted", record.Kept: "kept the drafts of", record.Foreseen: "accepted the drafts of",
 }
 
 var endings = map[record.Ending]string{record.Completed: "completed", record.Cancelled: "was cancelled", record.Failed: "failed", record.HandedOff: "was handed off"}

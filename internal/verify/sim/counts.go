@@ -10,7 +10,8 @@ import (
 
 // counts are what the processes on hosts have done. Unlike the checker, they cost a big run little.
 type counts struct {
-	forks int // of states
+	forks      int // of states
+	keptDrafts int
 	work
 	frames, bytes int
 	messages      [256]int // by kind
@@ -42,6 +43,8 @@ func (c *counts) note(e *record.Event) {
 		reach := c.stepped[key]
 		c.redone += max(min(reach, end)-e.From, 0)
 		c.stepped[key] = max(reach, end)
+	case record.Kept:
+		c.keptDrafts += e.Count
 	case record.Rebuilt:
 		c.rebuilt += e.Count
 	case record.Copied:

@@ -9,6 +9,7 @@ import (
 	"fernhollow.example/baton/internal/stage/holder"
 	"fernhollow.example/baton/internal/stage/store"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/model"
 )
 
 // diskLatency is how long a healthy disk takes to answer, from its cache.
@@ -38,7 +39,7 @@ func (d *disk) Discard(offset, bytes int64) {
 func (p *process) holderConfig() holder.Config {
 	w := p.world
 	config := holder.Config{
-		Spec: w.spec, Stage: p.info.Stage, Limits: p.engine.limits, Overlaps: p.engine.overlaps, ForkBlock: p.engine.forkBlock, Memory: w.memory, KeepTurns: w.keepTurns, Cores: w.cores,
+		Spec: w.spec, Stage: p.info.Stage, Limits: p.engine.limits, Overlaps: p.engine.overlaps, ForkBlock: p.engine.forkBlock, Drafts: model.DraftsOf(&p.engine, w.spec), Memory: w.memory, KeepTurns: w.keepTurns, Cores: w.cores,
 		CPUTimes: p.cpuTimes, IdleTime: p.idleTime, Window: w.window, Audit: p, Logger: cmp.Or(w.stageLog, quiet),
 	}
 	if !w.unwarmed {

@@ -49,6 +49,7 @@ type device struct {
 	limits                           model.Limits
 	overlaps                         bool // see model.Overlapping
 	forkBlock                        int  // see model.Forking
+	drafts                           int  // see model.Drafting
 }
 
 // usage is what one job has asked of the engine.
@@ -67,6 +68,9 @@ type state struct {
 	words   []uint32
 	spoilt  bool
 	joined  bool // it has imported positions that followed from other ones than it had
+	// Its positions from firstDraft on are drafts. The words that it last lost began at truncatedAt.
+	firstDraft, truncatedAt int
+	truncated               []uint32
 }
 
 func mix(a, b uint32) uint32 { return uint32((uint64(a)<<32|uint64(b)+1)*0x9e3779b97f4a7c15>>29) ^ a }
@@ -89,9 +93,9 @@ func (s *setup) compute(last, input, seed uint32, stage int) (word, output uint3
 	case stage < s.stages-1:
 		return word, mix(word, 1)
 	case s.stateIgnoresSampling:
-		return word, mix(mix(word, 1), seed) % vocabulary
+		return word, s.repeating(mix(mix(word, 1), seed), seed)
 	}
-	return word, mix(word, 1) % vocabulary
+	return word, s.repeating(mix(word, 1), seed)
 }
 
 // Whimsy changes only the low bits of an inexact model's words and tokens. The high ones follow from the
@@ -340,6 +344,7 @@ func (e *engine) step(step *model.Step) *poison {
 		}
 		e.job.positions++
 	}
+	s.noteDrafts(step)
 	return nil
 }
 

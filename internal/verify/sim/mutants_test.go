@@ -91,6 +91,21 @@ var mutants = []struct {
 		{"stage/holder/serving.go", "m.SourceStage() != h.config.Stage", "false"},
 		{"gateway/owner/owner.go", "m.SourceStage() >= 0", "false"},
 	}},
+	{"inputs of drafts", wrongToken, []patch{
+		{"stage/holder/drafts.go", "!bytes.Equal(input[:h.inBytes], held.in[count*h.inBytes:][:h.inBytes])", "bytes.Equal(input, nil)"},
+	}},
+	{"tokens of drafts", wrongToken, []patch{
+		{"stage/holder/drafts.go", " && binary.LittleEndian.Uint32(step.Output(right)) == d.held.tokens[right]", ""},
+	}},
+	{"keeping drafts", "ran a right draft again", []patch{
+		{"stage/holder/drafts.go", "held.from != from || b.stepping", "true || b.stepping"},
+	}},
+	{"resume point after drafts", audit.StepOnce, []patch{
+		{"gateway/owner/drafts.go", "return d.accepted.To", "return 0"},
+	}},
+	{"drafts during a repair", audit.StepOnce, []patch{
+		{"gateway/owner/drafts.go", " || from <= g.drafts.replacedAt", ""},
+	}},
 	{"cursor", audit.SameTokens, []patch{
 		{"wire/flow/flow.go", "had := in.Cursor - m.From", "m.From = in.Cursor\n\thad := 0"},
 	}},
@@ -150,7 +165,9 @@ var mutants = []struct {
 var mutantModes = map[string]string{
 	"jurors' verdict": juriesMode.name, "checksum of an inexact model's tokens": forksMode.name,
 	"transcripts for a resume": resumesMode.name,
-	"patience of a search":     resumesMode.name, "route at both ends": "meddling",
+	"inputs of drafts":         draftsMode, "tokens of drafts": draftsMode, "keeping drafts": draftsMode,
+	"resume point after drafts": draftsMode, "drafts during a repair": draftsMode,
+	"patience of a search": resumesMode.name, "route at both ends": "meddling",
 	"preemption at rest": "meddling", // where memory is short it can preempt for ever, and that record takes too long to check
 }
 

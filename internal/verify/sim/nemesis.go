@@ -34,6 +34,8 @@ type mode struct {
 	stores bool
 	// crowds: many requests begin alike.
 	crowds bool
+	// drafts: engines take them, and replies can be guessed.
+	drafts bool
 	// patient: clients cannot resume, and so wait for a gateway that is away.
 	patient bool
 	// forks: the model is inexact, and streams are long enough to go different ways.

@@ -55,8 +55,9 @@ type Result struct {
 	// Replayed is as in owner.Counts, for all gateways.
 	Replayed int
 
-	reached situations
-	forks   int
+	reached    situations
+	forks      int
+	keptDrafts int
 }
 
 // OK reports whether all went well.
@@ -122,6 +123,9 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if m.juries {
 		s.gateways, s.stepDelay, s.endOfText, s.memory = oneOf(random, 1, 2, 3, 3, 4, 5, 7), 30*time.Millisecond, nil, plenty
 	}
+	if m.drafts {
+		allowDrafts(&s, rand.New(rand.NewPCG(seed, 67)))
+	}
 	s.checked = m.flaws || s.whimsy == 0 && rand.New(rand.NewPCG(seed, 47)).IntN(4) > 0
 	long := !m.stores && rand.New(rand.NewPCG(seed, 4)).IntN(longRunEvery) == 0
 	if long {
@@ -141,6 +145,7 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 			w.problem("panic: %v\n%s", cause, debug.Stack())
 		}
 		result.Seed, result.Mode, result.Problems, result.Digest, result.Events = seed, m.name, w.problems, w.digest, w.events
+		result.keptDrafts = w.counts.keptDrafts
 		result.reached, result.forks, result.Replayed = w.reached, w.counts.forks, w.replayed()
 	}()
 	w.warmUp()
@@ -276,6 +281,8 @@ func (w *world) drawClients(m *mode, crowd int) {
 	for i := range 1 + random.IntN(4) + crowd {
 		prompt, tokens, turns := 1+random.IntN(oneOf(random, 3, 20, 20, 200)), 1+random.IntN(24), 0
 		switch {
+		case m.drafts && !rambles && !chats:
+			tokens = 10 + random.IntN(70)
 		case rambles:
 			tokens = shortestRamble + random.IntN(150)
 		case m.forks:

@@ -99,6 +99,8 @@ func TestSeeds(t *testing.T) {
 					run = runResumes
 				case *onlyMode == prefixesMode:
 					run = runWithPrefixes
+				case *onlyMode == draftsMode:
+					run = runWithDrafts
 				case *onlyMode == tiersMode:
 					run = runInTiers
 				case *onlyMode == ticketsMode:

@@ -62,6 +62,7 @@ type setup struct {
 	inexact              bool // the model admits to that
 	stateIgnoresSampling bool
 	noExport             bool
+	surprise             uint32 // if set, only one token in so many differs from the others of its reply
 	// notes gives most requests fields, for which the last stage returns a note with each token.
 	notes  bool
 	device device // of every engine, at its start
