@@ -41,7 +41,8 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 	if old.phase == yielded && (!g.slots[stage].stateless || old.final > g.in.Cursor) {
 		at = old.final
 	}
-	order.Resume, done = old.resume, true
+	g.drafts.sealedAt = g.Length()
+	order.Resume, done = max(old.resume, g.drafts.accepted), true
 	if spare.source == old.id {
 		copyAt := at
 		if old.abrupt {
@@ -58,7 +59,7 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 			return order, false
 		}
 		g.in.Seal(&o.coder)
-		order.Consumed = wire.Mark{Length: g.in.Cursor, Sum: g.inSum}
+		order.Consumed = g.consumed()
 	} else {
 		next := &g.slots[stage+1]
 		// A reader that has handed back leaves the rest of this log to its heir. If there is no rest, it is
@@ -92,7 +93,7 @@ func (o *Owner) seal(reader, source *Binding, at int, now clock.Time) bool {
 		return true
 	}
 	if last := reader.seal; last.Source != source.id || last.At != at {
-		reader.seal = wire.Seal{Pair: wire.Pair{Reader: reader.id, Source: source.id}, At: at, Number: last.Number + 1}
+		reader.seal = wire.Seal{Pair: wire.Pair{Reader: reader.id, Source: source.id}, At: at, Drafts: reader.generation.drafts.accepted, Number: last.Number + 1}
 		o.send(reader.peer, new(reader.seal), now)
 	}
 	return false
@@ -107,7 +108,6 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	} else {
 		o.counts.Handovers++
 	}
-	order.Resume = max(order.Resume, g.drafts.prepareHeir(g.Length()))
 	g.stopSeeking(stage)
 	slot.survived = max(slot.survived, slot.mostCopied())
 	old.notePassedOn(max(order.Resume, slot.mostCopied()))

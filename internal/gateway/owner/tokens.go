@@ -71,9 +71,6 @@ func (o *Owner) takeTokens(s *link.Session, m *wire.Data, payload, drafted []byt
 	if g.Held() || g.preempted || g.rest != nil {
 		o.config.Policy.Changed(g)
 	}
-	if m.From < g.drafts.accepted.To && !g.repeatsDrafts(m.From, tokens) {
-		o.distrustRoute(g, now)
-	}
 	length := g.Length()
 	for position := max(m.From, length-1); position < m.From+m.Count && g.id != 0; position++ {
 		var own []byte
@@ -124,14 +121,9 @@ func (o *Owner) takeToken(g *Generation, token model.Token, note []byte, now clo
 	case g.Length() == g.lastLength():
 		o.end(g, nil, g.ending.endOfText, now)
 	case !confirmed:
-		o.distrustRoute(g, now)
+		o.recordLoss(g.slots[0].current, record.CallFailed, now)
+		o.startAfresh(g, wire.Unbind{}, now)
 	}
-}
-
-// distrustRoute is for a last stage that gives another token than the history has. Any stage may be at fault.
-func (o *Owner) distrustRoute(g *Generation, now clock.Time) {
-	o.recordLoss(g.slots[0].current, record.CallFailed, now)
-	o.startAfresh(g, wire.Unbind{}, now)
 }
 
 func (o *Owner) endsText(g *Generation, token model.Token) bool {

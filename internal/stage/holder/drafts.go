@@ -204,6 +204,20 @@ func (h *Holder) keepDrafts(b *binding, now clock.Time) {
 	}
 }
 
+// consumedWith is what a binding has had of its source, with its held drafts up to an end. Tokens rest on
+// those, so the source's heir must reproduce them too.
+func (h *Holder) consumedWith(b *binding, end int) wire.Mark {
+	read := wire.Mark{Length: b.in.Cursor, Sum: b.inSums.at[b.in.Cursor]}
+	if b.drafts == nil || b.role != wire.Current || end <= read.Length {
+		return read
+	}
+	held := &b.drafts.held
+	if read.Length < held.from || end > held.from+len(held.out)/h.outBytes {
+		return read
+	}
+	return wire.Mark{Length: end, Sum: flow.Extend(read.Sum, held.in[(read.Length-held.from)*h.inBytes:(end-held.from)*h.inBytes])}
+}
+
 // dropDrafts forgets a binding's held drafts, before its state is to grow from a length. The engine must then run the result.
 func (b *binding) dropDrafts(length int) (t truncation) {
 	d := b.drafts

@@ -46,3 +46,12 @@ func (s *state) noteDrafts(step *model.Step) {
 	}
 	s.truncated, s.firstDraft = nil, len(s.words)-step.Drafts
 }
+
+func (w *world) keptDrafts() (count int) {
+	for _, p := range w.processes {
+		if p.holder != nil {
+			count += int(p.holder.Stats().DraftsKept)
+		}
+	}
+	return count
+}

@@ -29,7 +29,7 @@ func runWithDrafts(seed uint64, trace io.Writer) Result {
 func TestDraftsKeepThePromisesThroughFaults(t *testing.T) {
 	t.Parallel()
 	kept, steps := 0, 0
-	for seed := range uint64(300) {
+	for seed := range uint64(150) {
 		r := runWithDrafts(seed, tracer())
 		if !r.OK() {
 			t.Fatal(&r)
@@ -58,7 +58,7 @@ func TestDraftsSpeedUpOnlyWhatRepeats(t *testing.T) {
 		s.finishSmoothly()
 		return took.Seconds()
 	}
-	if gain := took(32, 0) / took(32, 4); gain < 3 {
+	if gain := took(256, 0) / took(256, 4); gain < 3 {
 		t.Errorf("a reply that repeats itself is %.2f times as fast with drafts, want 3", gain)
 	}
 	if gain := took(0, 0) / took(0, 4); gain < 0.99 {

@@ -145,7 +145,7 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 			w.problem("panic: %v\n%s", cause, debug.Stack())
 		}
 		result.Seed, result.Mode, result.Problems, result.Digest, result.Events = seed, m.name, w.problems, w.digest, w.events
-		result.keptDrafts = w.counts.keptDrafts
+		result.keptDrafts = w.keptDrafts()
 		result.reached, result.forks, result.Replayed = w.reached, w.counts.forks, w.replayed()
 	}()
 	w.warmUp()
