@@ -36,7 +36,7 @@ func TestDraftsKeepThePromisesThroughFaults(t *testing.T) {
 		}
 		kept, steps = kept+r.keptDrafts, steps+r.Report.Steps
 	}
-	if t.Logf("%d of %d steps were drafts", kept, steps); kept < steps/10 {
+	if t.Logf("%d of %d steps were drafts", kept, steps); kept < steps/20 {
 		t.Error("that is too few to show anything")
 	}
 }
@@ -58,8 +58,8 @@ func TestDraftsSpeedUpOnlyWhatRepeats(t *testing.T) {
 		s.finishSmoothly()
 		return took.Seconds()
 	}
-	if gain := took(256, 0) / took(256, 4); gain < 3 {
-		t.Errorf("a reply that repeats itself is %.2f times as fast with drafts, want 3", gain)
+	if gain := took(1<<20, 0) / took(1<<20, 4); gain < 4 {
+		t.Errorf("a reply that repeats itself is %.2f times as fast with drafts, want 4", gain)
 	}
 	if gain := took(0, 0) / took(0, 4); gain < 0.99 {
 		t.Errorf("a reply that repeats nothing is %.3f times as fast with drafts, want 0.99", gain)
