@@ -24,7 +24,7 @@ func (m *sliced) Load(stage int) (model.Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the layers %d to %d of this %s model: %w", m.cuts[stage], m.cuts[stage+1]-1, m.native.Architecture, err)
 	}
-	e := &engine{stage: loaded, shape: &m.native.Shape, stateBytes: m.spec.StateBytes, samples: stage == m.spec.Stages-1}
+	e := &engine{stage: loaded, shape: &m.native.Shape, stateBytes: m.spec.StateBytes, samples: stage == m.spec.Stages-1, drafts: m.drafts}
 	if m.threads == 0 {
 		e.neighbours, err = tuning.NewNeighbours()
 	}
@@ -36,6 +36,7 @@ type engine struct {
 	shape      *native.Shape
 	stateBytes int
 	samples    bool
+	drafts     int
 	steps      []native.Step
 	// neighbours share the cores, unless the threads were given. A lone stream keeps one stage busy at a time, which then has all.
 	neighbours *tuning.Neighbours
@@ -76,6 +77,12 @@ func (e *engine) Fork(source model.State, count int, sampling model.Sampling) (m
 	return fork, nil
 }
 
+// MostDrafts implements [model.Drafting].
+func (e *engine) MostDrafts() int { return e.drafts }
+
+// Truncate implements [model.Drafting].
+func (e *engine) Truncate(of model.State, length int) { of.(*state).native.Truncate(length) }
+
 // Run implements [model.Engine].
 func (e *engine) Run(batch []model.Step) error {
 	e.steps = e.steps[:0]
@@ -83,7 +90,7 @@ func (e *engine) Run(batch []model.Step) error {
 	for _, step := range batch {
 		s := step.State.(*state)
 		e.steps = append(e.steps, native.Step{
-			State: s.native, Position: step.Position, Count: step.Count, PromptLength: step.PromptLength, In: step.In, Out: step.Out,
+			State: s.native, Position: step.Position, Count: step.Count, PromptLength: step.PromptLength, Drafts: step.Drafts, In: step.In, Out: step.Out,
 			Logprobs: make([]model.Logprob, s.logprobs*step.Count),
 		})
 	}

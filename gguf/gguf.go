@@ -33,6 +33,7 @@ type Flags struct {
 	ChatTemplate string `placeholder:"FILE" type:"existingfile" help:"A Jinja chat template to use in place of the model's own."`
 	Stages       int    `default:"2" help:"Depth of the pipeline. More stages need less memory each, and add a hop to each token."`
 	Threads      int    `placeholder:"N" help:"Threads for each stage. Unless given, the stages on a machine that are at work share its cores. It changes no answer."`
+	Drafts       int    `default:"15" placeholder:"N" help:"The most guessed tokens that go with a stream's next one, 15 unless given. 0 turns speculation off. It changes no answer."`
 
 	// StageOnly leaves out the tokenizer's process, which a stage never needs.
 	StageOnly bool `kong:"-"`
@@ -51,6 +52,9 @@ func (f *Flags) open(ctx context.Context) (cli.Model, error) {
 	if f.Threads < 0 || f.Threads > maxThreads {
 		return nil, fmt.Errorf("--threads is %d, want 1 to %d", f.Threads, maxThreads)
 	}
+	if f.Drafts < 0 || f.Drafts > model.MaxDrafts {
+		return nil, fmt.Errorf("--drafts is %d, want 0 to %d", f.Drafts, model.MaxDrafts)
+	}
 	name, paths, err := locate(ctx, f.Model, f.Revision)
 	if err != nil {
 		return nil, err
@@ -60,7 +64,7 @@ func (f *Flags) open(ctx context.Context) (cli.Model, error) {
 	if err != nil {
 		return nil, err
 	}
-	stages.threads = f.Threads
+	stages.threads, stages.drafts = f.Threads, f.Drafts
 	if f.StageOnly {
 		return stageOnly{sliced: stages}, nil
 	}
@@ -118,6 +122,7 @@ type sliced struct {
 	spec    model.Spec
 	cuts    []int // each stage's first layer, and then the number of layers
 	threads int
+	drafts  int
 }
 
 func (s source) slice(ctx context.Context, name string, stages int) (*sliced, error) {

@@ -65,6 +65,8 @@ typedef struct {
 typedef struct {
     bg_state *state;
     int position, count, prompt_length;
+    // So many of the last positions are guesses. The last stage samples no further than the first that is wrong.
+    int drafts;
     // A position's input is its token, and after the first stage the residual stream too. So is its
     // output, but the last stage's is the next token alone.
     const uint8_t *in;

@@ -53,6 +53,7 @@ func (s *Stage) Close() { C.bg_free_stage(s.c) }
 type Step struct {
 	State                         *State
 	Position, Count, PromptLength int
+	Drafts                        int
 	In, Out                       []byte
 	// Logprobs, if set, has an equal share for each position. It gets the chosen token's, and then the likeliest.
 	Logprobs []model.Logprob
@@ -69,7 +70,7 @@ func (s *Stage) Run(steps []Step) error {
 	s.steps = s.steps[:0]
 	for _, step := range steps {
 		s.steps = append(s.steps, C.bg_step{
-			state: step.State.c, position: C.int(step.Position), count: C.int(step.Count), prompt_length: C.int(step.PromptLength),
+			state: step.State.c, position: C.int(step.Position), count: C.int(step.Count), prompt_length: C.int(step.PromptLength), drafts: C.int(step.Drafts),
 			in: (*C.uint8_t)(pin(&pinner, step.In)), out: (*C.uint8_t)(pin(&pinner, step.Out)), logits: (*C.float)(pin(&pinner, step.Logits)),
 			logprobs: (*C.bg_logprob)(pin(&pinner, step.Logprobs)), logprob_count: C.int(len(step.Logprobs) / step.Count),
 		})

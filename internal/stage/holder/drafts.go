@@ -117,6 +117,10 @@ func (h *Holder) guess(b *binding, from, most int) {
 	d.drafter.Extend(from, b.prompt, func(place int) model.Token { return flow.Appended(b.inSums.at[place], b.inSums.at[place+1]) })
 	a := &d.arrived
 	a.binding, a.from, a.tokens, a.in = b.id, from, d.drafter.Append(a.tokens[:0], most, h.draftCosts()), a.in[:0]
+	// No step follows the end of a text, and a grammar would have no token to give there.
+	if end := slices.IndexFunc(a.tokens, func(t model.Token) bool { return slices.Contains(h.config.Spec.EndOfText, t) }); end >= 0 {
+		a.tokens = a.tokens[:end]
+	}
 	for _, token := range a.tokens {
 		a.in = binary.LittleEndian.AppendUint32(a.in, token)
 	}

@@ -11,6 +11,9 @@ public:
     // choose returns the token after the first length. That may only grow from call to call.
     llama_token choose(const float *logits, const llama_token *tokens, int length);
 
+    // seen is how many tokens its choices rest on.
+    int seen() const { return accepted; }
+
     const int prompt_length;
 
 private:

@@ -52,6 +52,8 @@ struct bg_state {
             memcpy(step.out + i * token_bytes, &token, token_bytes);
             if (step.logprobs) find_logprobs(logits[i], stage.model.vocabulary, token, step.logprobs + i * step.logprob_count, step.logprob_count);
             if (step.logits) std::copy_n(logits[i], stage.model.vocabulary, step.logits);
+            // A sampler cannot take a token back, so it must not see a wrong draft.
+            if (i + 1 < step.count && i + 1 >= step.count - step.drafts && token != tokens[step.position + i + 1]) return;
         }
     }
 
@@ -160,7 +162,8 @@ bg_result bg_import(bg_state *state, const uint8_t *src, size_t stride, int coun
 
 void bg_truncate(bg_state *state, int length) {
     if (length < 0 || length >= int(state->tokens.size())) return;
-    state->tokens.resize(length), state->cache.resize(length), state->sampler.reset();
+    state->tokens.resize(length), state->cache.resize(length);
+    if (state->sampler && state->sampler->seen() > length) state->sampler.reset();
 }
 
 void bg_free_state(bg_state *state) { delete state; }
