@@ -51,7 +51,7 @@ func chatModel(t *testing.T) string {
 
 func TestConformance(t *testing.T) {
 	t.Parallel()
-	modeltest.Run(t, open(t, Flags{Model: chatModel(t), Stages: 3, Threads: 1}))
+	modeltest.Run(t, open(t, Flags{Model: chatModel(t), Stages: 3, Threads: 1, Drafts: 7}))
 }
 
 // Stages of one version share state, so a build that computes other bits must be another version.
