@@ -167,9 +167,8 @@ func (h *Holder) sendDrafted(b *binding, f *feed) bool {
 	if !follows || count < 1 || count > model.MaxDrafts+1 || held.from > f.Credit || !h.isLast() && f.Link.Room() == 0 {
 		return false
 	}
-	payload := slices.Grow(h.draftedPayload[:0], count*h.outBytes+len(held.out))[:count*h.outBytes]
-	b.log.CopyTo(payload, f.Next(), count)
-	h.draftedPayload = append(payload, held.out...)
+	h.draftedPayload = append(append(h.draftedPayload[:0], make([]byte, count*h.outBytes)...), held.out...)
+	b.log.CopyTo(h.draftedPayload, f.Next(), count)
 	h.coder.SendWith(f.Link, &wire.Drafted{Data: wire.Data{Pair: f.Pair(), From: f.Next(), Count: count}, Tokens: held.tokens}, h.draftedPayload)
 	if f.Skip(count); !h.isLast() {
 		f.Link.SentBulk()
