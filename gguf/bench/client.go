@@ -9,14 +9,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"fernhollow.example/baton/gguf/internal/native"
 	"fernhollow.example/baton/model"
 )
 
@@ -37,47 +34,16 @@ type request struct {
 	Options     map[string]bool `json:"stream_options"`
 }
 
-// prompts hands out parts of a text, and none twice, so that no server finds one in its cache.
-type prompts struct{ unused []model.Token }
-
-func readPrompts(modelFile, folder string) (*prompts, error) {
-	m, err := native.Open([]string{modelFile}, "")
-	if err != nil {
-		return nil, err
-	}
-	defer m.Close()
-	files, err := filepath.Glob(filepath.Join(folder, "*.md"))
-	p := &prompts{}
-	for _, file := range files {
-		text, readErr := os.ReadFile(file)
-		tokens, encodeErr := m.Encode(strings.Join(strings.Fields(string(text)), " "))
-		p.unused, err = append(p.unused, tokens...), errors.Join(err, readErr, encodeErr)
-	}
-	if err == nil && len(p.unused) < 10000 {
-		err = fmt.Errorf("%s has only %d tokens of Markdown", folder, len(p.unused))
-	}
-	return p, err
-}
-
-func (p *prompts) next(r race) (requests []request) {
-	for range r.streams {
-		prompt := slices.Clone(p.unused[:r.prompt])
-		p.unused = append(p.unused[r.prompt:], prompt[1:]...) // if it comes round again, it is cut elsewhere
-		if r.quotes {
-			const start = 24 // a model goes on copying once it has begun
-			copy(prompt[r.prompt-start:], prompt)
-		}
-		requests = append(requests, request{
-			Model: modelName, Prompt: prompt, MaxTokens: r.reply, IgnoreEOS: true, Stream: true, Options: map[string]bool{"include_usage": true},
-		})
-	}
-	return requests
-}
-
 type answer struct {
 	text     string
 	pause    time.Duration // the longest between two events
 	refusals int
+}
+
+var errOtherBytes = errors.New("an answer has other bytes")
+
+func sameText(a, b []answer) bool {
+	return slices.EqualFunc(a, b, func(a, b answer) bool { return a.text == b.text })
 }
 
 func worstPause(answers []answer) (worst time.Duration) {

@@ -17,38 +17,19 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"fernhollow.example/baton/gguf/internal/native"
 )
 
 type options struct {
 	Baton  string   `required:"" type:"existingfile" help:"The program baton-gguf."`
 	Peers  string   `required:"" type:"existingdir" help:"The folder with llama-server and ggml-rpc-server."`
 	Texts  string   `required:"" type:"existingdir" help:"A folder of Markdown files, which prompts are cut from."`
+	Skip   uint     `help:"The percentage of those texts to skip, for other prompts."`
 	Cores  int      `default:"4" help:"Cores for each system, with all its processes. The client uses the others, if there are any."`
 	Runs   int      `default:"3" help:"Runs of each system, which take turns."`
 	Only   string   `help:"A pattern for the names of the cases to run."`
 	Models []string `arg:"" type:"existingfile" help:"GGUF files."`
-}
-
-// race is a load, and the least that baton's speed must be as a multiple of the peer's.
-type race struct {
-	name    string
-	stages  int // the peer is llama-server alone for 1, and otherwise has as many RPC workers
-	streams int
-	prompt  int // tokens
-	reply   int
-	quotes  bool    // the reply copies the prompt, which speculation gains most by
-	shares  bool    // baton runs as `up` does with no flag, and the peer on all the cores
-	goal    float64 // or 0 for none
-}
-
-var races = []race{
-	{name: "server, 1 stream", stages: 1, streams: 1, prompt: 32, reply: 128, goal: 0.9},
-	{name: "server, 32 streams", stages: 1, streams: 32, prompt: 32, reply: 64, goal: 0.9},
-	{name: "server, a prompt of 2,000", stages: 1, streams: 1, prompt: 2000, reply: 1, goal: 0.8},
-	{name: "RPC, 4 stages, 32 streams", stages: 4, streams: 32, prompt: 32, reply: 64, goal: 2},
-	{name: "RPC, 2 stages, 1 stream that quotes", stages: 2, streams: 1, prompt: 150, reply: 96, quotes: true, goal: 2},
-	{name: "defaults, 1 stream", stages: 1, streams: 1, prompt: 32, reply: 128, shares: true},
-	{name: "defaults, 32 streams", stages: 1, streams: 32, prompt: 32, reply: 64, shares: true},
 }
 
 // longestPause is the goal for a stream's longest wait when a stage is lost.
@@ -92,8 +73,13 @@ func (o *options) run(ctx context.Context) error {
 	var table strings.Builder
 	var missed error
 	for _, model := range o.Models {
+		opened, err := native.Open([]string{model}, "")
+		if err != nil {
+			return err
+		}
+		defer opened.Close()
 		b := &bench{options: o, cores: cores, model: model}
-		if b.prompts, err = readPrompts(model, o.Texts); err != nil {
+		if b.prompts, err = readPrompts(opened, o.Texts, int(o.Skip)); err != nil {
 			return err
 		}
 		fmt.Fprintln(&table, filepath.Base(model))
@@ -126,68 +112,17 @@ func (b *bench) cases() (all []benchCase) {
 		all = append(all, benchCase{r.name, func(ctx context.Context) (result, error) { return b.race(ctx, r) }})
 	}
 	return append(all,
+		benchCase{"unguessable text, 1 stream", func(ctx context.Context) (result, error) { return b.costOfDrafts(ctx, load{1, 32, 48, invents}) }},
 		benchCase{"a stage killed", func(ctx context.Context) (result, error) { return b.fault(ctx, syscall.SIGKILL) }},
 		benchCase{"a stage frozen", func(ctx context.Context) (result, error) { return b.fault(ctx, syscall.SIGSTOP) }})
 }
 
-func (b *bench) race(ctx context.Context, r race) (result, error) {
-	starts := []func() (*system, error){
-		func() (*system, error) {
-			if r.shares {
-				return b.startBaton(ctx)
-			}
-			return b.startBaton(ctx, b.shape(r.stages, 1)...)
-		},
-		func() (*system, error) { return b.startLlama(ctx, r) },
-	}
-	if r.quotes {
-		starts = append(starts, func() (*system, error) { return b.startLlama(ctx, r, "--spec-type", "ngram-simple") })
-	}
-	systems, speeds := make([]*system, len(starts)), make([][]float64, len(starts))
-	for i, start := range starts {
-		var err error
-		if systems[i], err = start(); err != nil {
-			return result{}, err
-		}
-		defer systems[i].stop()
-	}
-	for run := -1; run < b.Runs; run++ {
-		load := r
-		if run < 0 { // it warms up
-			load.streams, load.prompt, load.reply = min(r.streams, 4), min(r.prompt, 100), 8
-		}
-		requests := b.prompts.next(load)
-		for i, s := range systems {
-			began := time.Now()
-			answers, err := s.askAll(ctx, requests, nil)
-			if err != nil {
-				return result{}, fmt.Errorf("%s: %w", s.name, err)
-			}
-			tokens := load.streams * load.reply
-			if r.reply == 1 {
-				tokens = load.prompt
-			}
-			speed := float64(tokens) / time.Since(began).Seconds()
-			if run >= 0 {
-				speeds[i] = append(speeds[i], speed)
-				fmt.Printf("%-13s %7.1f tokens/s, longest pause %.2f s, %d refusals\n", s.name, speed, worstPause(answers).Seconds(), refusals(answers))
-			}
-		}
-	}
-	ratio := median(speeds[0]) / median(speeds[1])
-	text := fmt.Sprintf("%s / %s = %.2f", spread(speeds[0]), spread(speeds[1]), ratio)
-	if r.goal > 0 {
-		text += fmt.Sprint(", goal ", r.goal)
-	}
-	if r.quotes {
-		text += fmt.Sprintf("; the peer with speculation %s", spread(speeds[2]))
-	}
-	return result{text, ratio >= r.goal}, nil
-}
-
-// fault has eight streams answer alone, and then together while their busiest stage is lost.
+// fault has eight streams answer alone, and then together while their busiest stage is lost. They quote, so drafts are under way.
 func (b *bench) fault(ctx context.Context, signal syscall.Signal) (result, error) {
-	requests := b.prompts.next(race{streams: 8, prompt: 100, reply: 48})
+	requests, err := b.prompts.next(load{8, 100, 64, quotes})
+	if err != nil {
+		return result{}, err
+	}
 	for i := range len(requests) / 2 {
 		requests[i].Temperature, requests[i].Seed = 0.8, i+1
 	}
@@ -198,8 +133,8 @@ func (b *bench) fault(ctx context.Context, signal syscall.Signal) (result, error
 		if err != nil {
 			return result{}, err
 		}
-		if !slices.EqualFunc(got, want, func(a, b answer) bool { return a.text == b.text }) {
-			return result{text: "other bytes"}, nil
+		if !sameText(got, want) {
+			return result{}, errOtherBytes
 		}
 		pauses = append(pauses, worstPause(got).Round(10*time.Millisecond))
 		fmt.Println("longest pause", pauses[run])

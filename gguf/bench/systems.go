@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -126,7 +127,9 @@ func (b *bench) startBaton(ctx context.Context, flags ...string) (*system, error
 		return nil, err
 	}
 	port := freePort()
-	s.baton = b.Baton
+	if s.baton = b.Baton; slices.Contains(flags, noDrafts[0]) {
+		s.name = "no drafts"
+	}
 	err = s.start(ctx, port, "/ready", append([]string{
 		b.Baton, "up", "--dir", s.dir, "--port", port, "--model", b.model, "--alias", modelName, "--no-restart", "--directories=1",
 	}, flags...)...)
