@@ -101,7 +101,7 @@ var mutants = []struct {
 		{"stage/holder/drafts.go", "held.from != from || b.stepping", "true || b.stepping"},
 	}},
 	{"resume point after drafts", audit.StepOnce, []patch{
-		{"gateway/owner/repair.go", "max(old.resume, g.drafts.accepted)", "old.resume"},
+		{"gateway/owner/drafts.go", "g.drafts.accepted = from + count", ""},
 	}},
 	{"drafts during a repair", audit.StepOnce, []patch{
 		{"gateway/owner/drafts.go", " || from <= g.drafts.sealedAt", ""},
