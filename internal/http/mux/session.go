@@ -44,6 +44,8 @@ type Session struct {
 	line    []*Stream // those that have data and credit, and wait for room in the queue
 	retired bool
 	err     error
+
+	packets, early uint32 // at the last call of Arrivals
 }
 
 // Client returns the end that opens streams. It closes conn when it ends.
@@ -104,6 +106,18 @@ func (s *Session) Dismiss() {
 	defer s.mu.Unlock()
 	s.control(frame{0, kindClose, 0})
 	time.AfterFunc(lingerTime, s.Retire)
+}
+
+// Arrivals returns how many packets have come since the last call, and how many of them came ahead of a missing one. Only Linux counts them.
+func (s *Session) Arrivals() (packets, early int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_ = s.socket.Control(func(fd uintptr) { // it fails only once closed
+		all, ahead := rawio.Received(fd)
+		packets, early = int(all-s.packets), int(ahead-s.early)
+		s.packets, s.early = all, ahead
+	})
+	return packets, early
 }
 
 // Close ends the session and its streams at once.

@@ -17,6 +17,9 @@ import (
 // declinedTime is how long requests get sockets of their own, after a gateway would not share one.
 const declinedTime = 10 * time.Second
 
+// leastPackets keeps one lost packet among few from passing for a lossy network.
+const leastPackets = 100
+
 // carrier sends a gateway's requests over a few shared connections, where that gateway offers it.
 // Elsewhere, as at a load balancer, each has a socket of its own. So does the pulse, which must wait behind nothing.
 type carrier struct {
@@ -30,6 +33,26 @@ type carrier struct {
 	declinedUntil time.Time
 	sessions      []*mux.Session
 	dialling      *dialling // nil unless a session is being made
+	loss          packetLoss
+}
+
+// packetLoss has fading counts of the packets that have come, and of those among them that had overtaken a lost one.
+type packetLoss struct{ packets, early float64 }
+
+// share takes many packets to become large.
+func (l packetLoss) share() float64 { return l.early / max(l.packets, leastPackets) }
+
+// lossShare is called at every tick. It is 0 without shared connections, whose kernel counts are the only ones that we can read.
+func (c *carrier) lossShare() float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := &c.loss
+	l.packets, l.early = l.packets-l.packets/lagInertia, l.early-l.early/lagInertia
+	for _, session := range c.sessions {
+		packets, early := session.Arrivals()
+		l.packets, l.early = l.packets+float64(packets), l.early+float64(early)
+	}
+	return l.share()
 }
 
 type dialling struct {

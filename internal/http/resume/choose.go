@@ -151,7 +151,7 @@ func (s *search) compare(a, b *gateway) int {
 	default:
 		return 1
 	}
-	return cmp.Or(cmp.Compare(s.rank(a), s.rank(b)), line, cmp.Compare(a.load(), b.load()))
+	return cmp.Or(cmp.Compare(s.standing(a), s.standing(b)), line, cmp.Compare(a.load(), b.load()))
 }
 
 // best returns the best eligible gateway, or nil. Equals take turns.

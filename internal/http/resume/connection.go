@@ -39,6 +39,8 @@ type connection struct {
 	// Guarded by the watch's lock.
 	lastWaits uint64
 	quiet     time.Duration
+	flowing   bool // the present silence follows a token, and its caller is reading
+	pace      pace
 	shed      bool // it counts in its gateway's moving, until its stream has gone on
 }
 
@@ -125,7 +127,10 @@ func (c *connection) countSilence() {
 	if waits := c.waits.Load(); waits == c.lastWaits && waits%2 == 1 {
 		c.quiet += tick
 	} else {
-		c.lastWaits, c.quiet = waits, 0
+		if c.flowing {
+			c.notePace()
+		}
+		c.lastWaits, c.quiet, c.flowing = waits, 0, c.movable.Load() && waits%2 == 1
 	}
 }
 

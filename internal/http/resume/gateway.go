@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -62,8 +64,9 @@ type gateway struct {
 	seed    uint64 // see [home]
 	carrier *carrier
 	stop    context.CancelFunc
-	asking  atomic.Int32 // our requests that it has yet to answer
-	moving  atomic.Int32 // our streams that it has shed, until they go on
+	asking  atomic.Int32        // our requests that it has yet to answer
+	moving  atomic.Int32        // our streams that it has shed, until they go on
+	turns   *semaphore.Weighted // see awaitTurn
 
 	// The rest is guarded by the watch's lock.
 	state          state
@@ -85,9 +88,7 @@ type gateway struct {
 	machine        machine
 	lag            time.Duration // smoothed
 	recentLag      time.Duration // its fading peak
-	lags           bool          // far behind its peers
-	lagCost        time.Duration // what that has lately cost each of its streams
-	mayMove        int           // our share of [allMoving]
+	betterPeers    int           // 0 unless it lags far behind most
 	dialledAt      time.Duration // when the pulse was last asked for
 	hangUpPulse    context.CancelCauseFunc
 	shunnedUntil   time.Duration
@@ -117,7 +118,7 @@ func (g *gateway) silent() bool { return g.state == down || g.state != pulseless
 func (w *watch) add(t target, ip string) {
 	ctx, stop := context.WithCancel(w.ctx)
 	g := &gateway{target: t, ip: ip, seed: seedOf(t, ip), stop: stop, addedAt: w.clock, hangUpPulse: func(error) {}}
-	g.counts, g.connections = &Counts{}, map[*connection]struct{}{}
+	g.counts, g.connections, g.turns = &Counts{}, map[*connection]struct{}{}, semaphore.NewWeighted(allTurns)
 	g.carrier = &carrier{base: t.base, sockets: cmp.Or(w.config.HTTPClient, t.newClient(ip, &g.machine)), logger: w.config.Logger}
 	if w.config.ShareConnections {
 		g.carrier.address = t.directAddress(ip)

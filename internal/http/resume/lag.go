@@ -1,16 +1,15 @@
 package resume
 
 import (
-	"cmp"
 	"errors"
 	"time"
 )
 
 // This file takes work off a gateway that answers, but is slow: it lacks CPU, or its network loses packets.
 //
-// A pulse says how long tokens wait at its gateway. One that lags far behind most of its peers gets new requests last, which
-// costs nothing. Its streams move once the lag has cost them as much as a move would, and a few at a time, however many pools
-// have them. All at once they would stall the peers. See journal/a-slow-gateway.md.
+// A gateway's lag says whether it is to blame. One that lags far behind most of its peers gets new requests last, which
+// costs nothing. A stream leaves it only once its tokens are later than a move would make them. Each move makes the next
+// dearer, so few go at a time unless the gateway has nearly stopped. See journal/a-slow-gateway.md.
 
 const (
 	// A gateway lags if its tokens wait for over leastLag, and lagRatio times as long as most ready peers' lately have.
@@ -20,13 +19,12 @@ const (
 	lagInertia = 4
 	// lagMemory is how many ticks it takes to be forgotten in a peer. On busy hosts, each gateway is the quickest now and then.
 	lagMemory = 40
-	// maxMoving is how many of a pool's streams may be between their last token at such a gateway and their first at another.
-	// allMoving is how many of all pools' may be. Each takes its share, rounded up.
-	maxMoving, allMoving = 32, 64
-	// maxMoveCost is the most that one move counts for, so that an outage does not keep streams at the next slow gateway.
-	maxMoveCost = time.Second
-	// resumeTime is about how long each resume in a gateway's line holds up the next.
+	// lossLag times the share of a gateway's packets that come after a lost one counts as its lag. It cannot tell us as quickly.
+	lossLag = time.Second
+	// A move takes about moveTime, and resumeTime more for each resume that is ahead of it at its new gateway.
 	resumeTime = time.Millisecond
+	// paceMemory is about how many tokens a stream's usual wait goes by.
+	paceMemory = 8
 )
 
 var errLagging = errors.New("the gateway lags behind its peers")
@@ -45,49 +43,81 @@ func (w *watch) noteLags() {
 	ours, all := 0, 0
 	for _, g := range w.gateways {
 		ours, all = ours+len(g.connections), all+g.load()
-		told := min(time.Duration(g.beat.Lag)*time.Millisecond, g.lag+3*leastLag) // however long one pause was
-		g.lag += (told - g.lag) / lagInertia
+		told := max(time.Duration(g.beat.Lag)*time.Millisecond, time.Duration(g.carrier.lossShare()*float64(lossLag)))
+		xlog(w, g)
+		g.lag += (min(told, g.lag+3*leastLag) - g.lag) / lagInertia // however long one pause was
 		g.recentLag = max(g.lag, g.recentLag-g.recentLag/lagMemory)
 		if g.state == beating && g.alive() && g.beat.Ready && !g.retired {
 			ready[g.peers()] = append(ready[g.peers()], g)
 		}
 	}
-	w.othersPerOwn = (all - ours) / max(ours, 1)
+	w.pools = max(float64(all)/float64(max(ours, 1)), 1)
 	for _, g := range w.gateways {
-		if g.lags = g.lag > leastLag && g.trailsMost(ready[g.peers()]); g.lags {
-			g.lagCost += g.lag // as if a token came at every tick
-			continue
+		g.betterPeers = 0
+		if g.lag > leastLag {
+			g.betterPeers = g.peersFarAhead(ready[g.peers()])
 		}
-		g.lagCost -= g.lagCost / lagMemory
-		// Not while it lags: its count of streams then trails the moves.
-		g.mayMove = min(maxMoving, 1+max(0, allMoving*len(g.connections)-1)/max(g.load(), 1))
 	}
 }
 
-func (g *gateway) trailsMost(ready []*gateway) bool {
-	lead := 0
+// peersFarAhead counts them, or returns 0 unless they are most of the ready ones.
+func (g *gateway) peersFarAhead(ready []*gateway) int {
+	ahead, others := 0, 0
 	for _, peer := range ready {
 		switch {
 		case peer == g:
 		case g.lag > lagRatio*peer.recentLag:
-			lead++
+			ahead++
 		default:
-			lead--
+			others++
 		}
 	}
-	return lead > 0
+	if ahead <= others {
+		return 0
+	}
+	return ahead
 }
 
-// shed hangs up on some of a lagging gateway's streams, which then resume elsewhere.
+func (g *gateway) lags() bool { return g.betterPeers > 0 }
+
+// lineTime is how long a gateway takes for some of this pool's resumes. Other pools are taken to send their share of the same crowd.
+func (w *watch) lineTime(resumes int32) time.Duration {
+	return time.Duration(float64(resumes) * w.pools * float64(xResume))
+}
+
+// pace is how long a connection is silent between two tokens.
+type pace struct {
+	latest time.Duration
+	usual  time.Duration // while its gateway did not lag
+	tokens int           // that usual goes by
+}
+
+// notePace takes the end of a silence.
+func (c *connection) notePace() {
+	p := &c.pace
+	if p.latest = c.quiet; !c.gateway.lags() || p.tokens == 0 {
+		p.tokens = min(p.tokens+1, paceMemory)
+		p.usual += (p.latest - p.usual) / time.Duration(p.tokens)
+	}
+}
+
+// lateness is by how much its last token was late, or its next is already. That includes waits for its stages.
+func (c *connection) lateness() time.Duration {
+	if c.pace.tokens == 0 {
+		return 0
+	}
+	return max(c.pace.latest, c.quiet) - c.pace.usual
+}
+
+// shed hangs up on those of a lagging gateway's streams that would be better off elsewhere. They then resume.
 func (w *watch) shed(g *gateway) {
-	if !g.lags || g.lagCost < time.Duration(w.moveCost.Load()) {
+	if !g.lags() || xOff {
 		return
 	}
 	for c := range g.connections {
-		if int(g.moving.Load()) >= g.mayMove {
-			return
-		}
-		if c.movable.Load() && c.waits.Load()%2 == 1 && c.ctx.Err() == nil { // one whose caller is not reading would not go on
+		cost := moveTime + w.lineTime(g.moving.Load())/time.Duration(g.betterPeers)
+		reading := c.waits.Load()%2 == 1 // or else it would not go on
+		if max(c.lateness(), g.lag) >= cost && c.movable.Load() && reading && c.ctx.Err() == nil {
 			c.shed = true
 			g.moving.Add(1)
 			c.hangUp(errLagging)
@@ -97,22 +127,6 @@ func (w *watch) shed(g *gateway) {
 	}
 }
 
-// noteMove takes how long a stream that was shed waited for its next token. Of two at once, one may be lost.
-func (w *watch) noteMove(took time.Duration) {
-	took = min(took, maxMoveCost)
-	cost := cmp.Or(time.Duration(w.moveCost.Load()), took)
-	w.moveCost.Store(int64(cost + (took-cost)/lagInertia))
-}
-
 // avoids reports whether a gateway comes after its peers for its lag. For a stream that has lost its
 // gateway, the lag only counts in [search.wait]: the line at the others may be far longer.
-func (s *search) avoids(g *gateway) bool { return g.lags && (!s.resuming() || s.left.shed) }
-
-// wait estimates how long a resume would wait at a gateway. Other pools are taken to be sending their share of the same crowd.
-func (s *search) wait(g *gateway) time.Duration {
-	line := time.Duration(g.asking.Load()) * time.Duration(1+s.othersPerOwn) * resumeTime
-	if g.lags {
-		return line + g.lag
-	}
-	return line
-}
+func (s *search) avoids(g *gateway) bool { return g.lags() && !s.stranded() }

@@ -78,8 +78,7 @@ type Stream struct {
 	due    []Event
 	err    error
 
-	shedFrom *gateway // until it has gone on; see [maxMoving]
-	shedAt   time.Time
+	shedFrom *gateway // until it has gone on
 	resumes  int
 	strays   int // earlier tries of its own, each of which could still take its place once
 	// mayBeBilled means that one of them may have reached a gateway.
@@ -226,10 +225,7 @@ func (s *Stream) noteToken(token model.Token, cursor []byte) {
 	s.cursor = append(s.cursor[:0], cursor...)
 	s.lostFor, s.pause, s.cuts = 0, 0, 0
 	s.conn.movable.Store(true)
-	if s.shedFrom != nil {
-		s.watch.noteMove(time.Since(s.shedAt))
-		s.endMove()
-	}
+	s.endMove()
 	if s.strays <= 0 && !s.started.Load() {
 		s.started.Store(true)
 	}
@@ -240,7 +236,7 @@ func (s *Stream) closeConnection() time.Duration {
 	quiet := s.conn.close() // after which the watch sheds it no more
 	if s.conn.shed {
 		s.endMove()
-		s.shedFrom, s.shedAt = s.conn.gateway, time.Now()
+		s.shedFrom = s.conn.gateway
 	}
 	return quiet
 }
@@ -296,7 +292,7 @@ func (s *Stream) connect(lost *connection) error {
 		}
 	}
 	if lost != nil && lost.shared != nil {
-		defer s.watch.awaitTurn(s.ctx)()
+		defer s.watch.awaitTurn(s.ctx, lost.gateway)()
 	}
 	pass := s.watch.newSearch(&request, lost)
 	conn, err := pass.send(s.ctx)
@@ -352,7 +348,9 @@ func (s *Stream) resume(cause error) {
 		s.end(s.ctx.Err())
 		return
 	}
-	s.watch.shun(lost.gateway)
+	if !lost.shed { // a lag counts only while it lasts
+		s.watch.shun(lost.gateway)
+	}
 	s.beforeWait()
 	switch err := s.findGateway(lost, cause); {
 	case s.ctx.Err() != nil:

@@ -4,10 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -30,9 +27,6 @@ type watch struct {
 	ctx    context.Context
 	stop   context.CancelFunc
 
-	turns    *semaphore.Weighted // see awaitTurn
-	moveCost atomic.Int64        // see noteMove
-
 	mu         sync.Mutex
 	gateways   []*gateway
 	clock      time.Duration
@@ -43,13 +37,12 @@ type watch struct {
 	turnedAway map[class]*turnedAway
 	budget     budget
 
-	othersPerOwn int // how many streams others have for each of ours
+	pools float64 // how many like this one it would take to have all the gateways' streams
 }
 
 func startWatch(config Config, targets []target) *watch {
-	w := &watch{config: config, recovered: make(chan struct{}), retries: maxRetries}
+	w := &watch{config: config, recovered: make(chan struct{}), retries: maxRetries, pools: 1}
 	w.freeze = w.calmFreeze()
-	w.turns = semaphore.NewWeighted(allTurns)
 	w.turnedAway = map[class]*turnedAway{}
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	w.mu.Lock()
