@@ -57,6 +57,12 @@ func (d *Detector) markSlow(lasts time.Duration, now clock.Time, holders ...*Hol
 	}
 }
 
+// IsSlow is the reason of the verdict [Slow].
+const IsSlow = "it is slow"
+
+// IsLeftForSlowness reports whether a holder's verdict would be [Slow], if nothing worse were known of it.
+func (h *Holder) IsLeftForSlowness(now clock.Time) bool { return now < h.leftUntil }
+
 // prolong takes a sign of trouble that is too slight to leave a holder for.
 func (m *domain) prolong(now clock.Time) {
 	for _, h := range m.holders {

@@ -109,27 +109,26 @@ func (h *Holder) staysCostly(now clock.Time) bool {
 	return h.costlySince > 0 && now-h.costlySince >= costlyTime
 }
 
-// starved reports whether most working holders of a machine queue for cores, and together get few. If
-// recent reports suggest so, the rest are polled, and the verdict waits for them all.
+// starved reports whether most working holders of a machine queue for cores, and together get few. If recent reports
+// suggest so, the rest are polled, since one of them may have the cores. That one would answer soon, so no other is waited for.
 func (d *Detector) starved(h *Holder, now clock.Time) bool {
 	m := h.domain
-	since := cmp.Or(m.queuedAt, now-d.config.Permit)
 	used, queued, served, complete := 0.0, 0, 0, true
 	for _, other := range m.holders {
-		if other.HeardAt >= since {
-			used += other.Report.CPU.Used
-			if other.Report.CPU.Queued {
-				queued++
-			} else if other.Link.Running()+other.Report.Others > 0 {
-				served++
-			}
-		} else if !other.down && other.HeardAt > 0 {
-			complete = false
+		complete = complete && (other.HeardAt >= m.queuedAt || other.down || other.HeardAt == 0)
+		if other.HeardAt < cmp.Or(m.queuedAt, now)-d.config.Permit {
+			continue
+		}
+		used += other.Report.CPU.Used
+		if cpu := other.Report.CPU; cpu.Queued {
+			queued++
+		} else if other.Link.Running()+other.Report.Others > 0 && cpu.Waited < wire.StarvedShare {
+			served++
 		}
 	}
 	short := queued > served && used < wire.StarvedShare*float64(h.Report.Cores)
 	switch {
-	case m.queuedAt > 0 && complete:
+	case m.queuedAt > 0 && (complete || now-m.queuedAt >= slowestBeat(d.config.Permit)):
 		m.queuedAt = 0
 		return short
 	case m.queuedAt == 0 && short && h.Report.CPU.Queued:

@@ -213,10 +213,13 @@ func (o *Owner) swapRoles(old *Binding, now clock.Time) {
 	o.warmLinks(b)
 }
 
+// Forgo has a current binding freed once it is replaced, instead of becoming a copy.
+func (b *Binding) Forgo() { b.forgone = true }
+
 // keepsState reports whether a binding that has been replaced has state, which its holder has the time and the room to keep.
 func (b *Binding) keepsState() bool {
 	hasState := b.phase == yielded && b.stateful
-	return hasState && !b.peer.halting && !b.LacksRoom()
+	return hasState && !b.forgone && !b.peer.halting && !b.LacksRoom()
 }
 
 // mostCopied is the most positions that a sealed copy has taken.

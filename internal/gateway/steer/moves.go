@@ -31,11 +31,22 @@ func (s *Gateway) destination(p *place) *owner.Binding {
 		return nil
 	}
 	for _, b := range p.copies() {
-		if !s.site(p, at(b)).Doomed && !losesWork(at(b)) {
+		if !s.site(p, at(b)).Doomed && !losesWork(at(b)) && !p.isAsSlow(b) {
 			return b
 		}
 	}
 	return nil
+}
+
+// isAsSlow reports whether a standby's holder is slow like the stage's own, and serves only because its peers lack room.
+func (p *place) isAsSlow(b *owner.Binding) bool {
+	return p.holder.Verdict == health.Slow && at(b).Unwell && !isRebuild(b)
+}
+
+// leavesThoughLate reports whether a stage need not wait for its holder's late answer. Most of a slow holder's are late.
+func (s *Gateway) leavesThoughLate(p *place) bool {
+	mayAnswer := p.holder.Verdict == health.Suspect && !p.holder.LikelyLost() && !p.current.Peer().Revoked()
+	return mayAnswer && p.holder.IsLeftForSlowness(p.now) && !p.holder.Leaving && !isBatch(p.g) && s.needsNoCopy(p)
 }
 
 // moveTo hands a stage over to one of its copies. If abrupt, that computes what it lacks.
@@ -97,7 +108,14 @@ func (s *Gateway) moveWithoutCopy(p *place) {
 			need.Bytes, need.Positions = 0, max(p.g.Delivered()-b.Has(), 0)
 			s.fleet.ChargeRebuild(at(b), need, p.now)
 		}
-		s.moveTo(p, b, p.holder.Reason, true)
+		reason := p.holder.Reason
+		if p.holder.IsLeftForSlowness(p.now) && !p.holder.Leaving {
+			reason = health.IsSlow   // though its answer may be late just now
+			if movable(p.g, at(b)) { // making a copy of its state would hold up its other streams' handovers
+				p.current.Forgo()
+			}
+		}
+		s.moveTo(p, b, reason, true)
 	default:
 		s.Load(b, wire.AtOnce, p.now)
 	}

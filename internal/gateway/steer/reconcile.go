@@ -75,6 +75,8 @@ func (s *Gateway) reconcileStage(p *place) {
 	case p.g.Seeks(p.stage) && (p.current.Lost() || verdict >= health.Suspect): // an heir might pass its state over
 	case !p.current.Serving():
 		s.replace(p)
+	case s.leavesThoughLate(p):
+		s.moveWithoutCopy(p)
 	case verdict >= health.Suspect:
 		if p.holder.LikelyLost() || verdict == health.Gone || p.current.Peer().Revoked() {
 			s.prepareHeir(p, false)

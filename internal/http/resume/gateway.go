@@ -86,7 +86,8 @@ type gateway struct {
 	heardAt        time.Time     // when that came
 	pause          pause
 	machine        machine
-	lag            time.Duration // smoothed
+	tokenLag       time.Duration // what it says, or its lost packets show
+	lag            time.Duration // smoothed, with its pulse's
 	recentLag      time.Duration // its fading peak
 	betterPeers    int           // 0 unless it lags far behind most
 	dialledAt      time.Duration // when the pulse was last asked for

@@ -19,12 +19,12 @@ const (
 	lagInertia = 4
 	// lagMemory is how many ticks it takes to be forgotten in a peer. On busy hosts, each gateway is the quickest now and then.
 	lagMemory = 40
-	// lossLag times the share of a gateway's packets that come after a lost one counts as its lag. It cannot tell us as quickly.
+	// lossLag times the share of a gateway's packets that come after a lost one counts as its lag.
 	lossLag = time.Second
 	// A move takes about moveTime, and resumeTime more for each resume that is ahead of it at its new gateway.
 	resumeTime = time.Millisecond
 	// paceMemory is about how many tokens a stream's usual wait goes by.
-	paceMemory = 8
+	paceMemory = 32
 )
 
 var errLagging = errors.New("the gateway lags behind its peers")
@@ -43,9 +43,9 @@ func (w *watch) noteLags() {
 	ours, all := 0, 0
 	for _, g := range w.gateways {
 		ours, all = ours+len(g.connections), all+g.load()
-		told := max(time.Duration(g.beat.Lag)*time.Millisecond, time.Duration(g.carrier.lossShare()*float64(lossLag)))
 		xlog(w, g)
-		g.lag += (min(told, g.lag+3*leastLag) - g.lag) / lagInertia // however long one pause was
+		g.tokenLag = max(time.Duration(g.beat.Lag)*time.Millisecond, time.Duration(g.carrier.lossShare()*float64(lossLag)))
+		g.lag += (min(max(g.tokenLag, g.pulseLag()), g.lag+3*leastLag) - g.lag) / lagInertia // however long one pause was
 		g.recentLag = max(g.lag, g.recentLag-g.recentLag/lagMemory)
 		if g.state == beating && g.alive() && g.beat.Ready && !g.retired {
 			ready[g.peers()] = append(ready[g.peers()], g)
@@ -58,6 +58,20 @@ func (w *watch) noteLags() {
 			g.betterPeers = g.peersFarAhead(ready[g.peers()])
 		}
 	}
+}
+
+// pulseLag is how late a gateway's pulse is while its tokens still come, so that it has not merely paused.
+// One that is short of CPU is slow to say so.
+func (g *gateway) pulseLag() time.Duration {
+	if g.state != beating || g.quiet <= tick {
+		return 0
+	}
+	for c := range g.connections {
+		if c.flowing && c.waits.Load() != c.lastWaits {
+			return g.quiet
+		}
+	}
+	return 0
 }
 
 // peersFarAhead counts them, or returns 0 unless they are most of the ready ones.
@@ -114,10 +128,11 @@ func (w *watch) shed(g *gateway) {
 	if !g.lags() || xOff {
 		return
 	}
+	expected := min(g.lag, g.tokenLag) // a late pulse alone may come through a load balancer
 	for c := range g.connections {
 		cost := moveTime + w.lineTime(g.moving.Load())/time.Duration(g.betterPeers)
 		reading := c.waits.Load()%2 == 1 // or else it would not go on
-		if max(c.lateness(), g.lag) >= cost && c.movable.Load() && reading && c.ctx.Err() == nil {
+		if max(c.lateness(), expected) >= cost && c.movable.Load() && reading && c.ctx.Err() == nil {
 			c.shed = true
 			g.moving.Add(1)
 			c.hangUp(errLagging)

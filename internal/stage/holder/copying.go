@@ -165,6 +165,8 @@ func (h *Holder) load(b *binding, how wire.Haste, now clock.Time) {
 	switch how {
 	case wire.AtOnce:
 		b.spare.caughtUp, b.readyAt, b.spare.awaited = true, b.in.Cursor, true
+		// Its source tells only of large gains. By that word, a crowd of short streams would seem to need rebuilding from the start.
+		h.coder.Send(b.owner.link, &wire.Secured{Pair: wire.Pair{Reader: b.id}, Length: b.compared()})
 		h.reportReady(b)
 	case wire.CatchingUp:
 		b.spare.caughtUp, b.readyAt = false, -1

@@ -44,7 +44,7 @@ type reports struct {
 	saved   int64         // see savedBytes
 	working int
 
-	weighedAt, reconnectedAt clock.Time
+	weighedAt, summedAt, reconnectedAt clock.Time
 }
 
 func newReports() reports {
@@ -133,7 +133,11 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	r := &h.reports
 	fresh := now-r.weighedAt > minReportEvery
 	if fresh {
-		r.weighedAt, r.loaded, r.loads = now, h.loadedBytes(), h.loadTime()
+		r.weighedAt = now
+	}
+	// These go through all bindings. For a holder that is short of CPU, that would be a fifth of all that it gets done.
+	if fresh && (!h.cpu.reading().Short() || now-r.summedAt > minToldEvery) {
+		r.summedAt, r.loaded, r.loads = now, h.loadedBytes(), h.loadTime()
 		r.extras, h.memory.batch.extras, r.longest = h.finalSizes()
 		r.sharing, r.saved = h.sharingReport(), h.savedBytes()
 		h.memory.batch.unsent = h.unsentBatchBytes()
