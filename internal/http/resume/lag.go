@@ -60,14 +60,14 @@ func (w *watch) noteLags() {
 	}
 }
 
-// pulseLag is how late a gateway's pulse is while its tokens still come, so that it has not merely paused.
+// pulseLag is how late a gateway's pulse is, if tokens have come since it was due, so that it has not merely paused.
 // One that is short of CPU is slow to say so.
 func (g *gateway) pulseLag() time.Duration {
 	if g.state != beating || g.quiet <= tick {
 		return 0
 	}
 	for c := range g.connections {
-		if c.flowing && c.waits.Load() != c.lastWaits {
+		if c.flowing && (c.waits.Load() != c.lastWaits || c.quiet+2*tick < g.quiet) {
 			return g.quiet
 		}
 	}

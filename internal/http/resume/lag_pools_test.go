@@ -33,49 +33,35 @@ func manyPools(t *testing.T, pools, each int, gateways ...*fake) {
 	time.Sleep(2 * time.Second)
 }
 
-func TestMorePoolsMoveNoMoreStreamsAtOnce(t *testing.T) {
+func TestAllPoolsTogetherMoveAsManyAtOnceAsTheLagIsWorth(t *testing.T) {
 	for _, pools := range []int{2, 8, 32} {
 		synctest.Test(t, func(t *testing.T) {
 			a, b := newFake(), newFake()
-			manyPools(t, pools, 320/pools, a, b)
-			a.lag(30 * ms)
-			for b.postCount() == 0 {
-				time.Sleep(ms)
-			}
-			if time.Sleep(b.gap - 10*ms); b.postCount() != 64 {
-				t.Errorf("%d pools moved %d streams at once, want 64", pools, b.postCount())
-			}
-			// Five rounds take three ticks each.
-			if time.Sleep(12 * tick); b.postCount() != 320 {
-				t.Errorf("%d pools have moved only %d streams", pools, b.postCount())
+			b.gap = time.Second // so that no move ends
+			manyPools(t, pools, 640/pools, a, b)
+			b.with(func() { b.beat.Live = 0 })
+			a.lag(moveTime + 64*resumeTime)
+			if time.Sleep(b.gap); b.postCount() < 56 || b.postCount() > 64+pools {
+				t.Errorf("%d pools moved %d streams at once, want about 64", pools, b.postCount())
 			}
 		})
 	}
 }
 
-func TestStreamsStayUntilALagHasCostAsMuchAsAMove(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		a, b := newFake(), newFake()
-		b.gap = 900 * ms
-		manyPools(t, 8, 40, a, b)
-		movedBy := func(lag, lasts time.Duration) int {
-			before := b.postCount()
-			a.lag(lag)
-			time.Sleep(lasts)
-			a.lag(0)
-			time.Sleep(4 * time.Second)
-			return b.postCount() - before
-		}
-		if moved := movedBy(28*ms, time.Second); moved > 64 {
-			t.Errorf("%d streams moved to learn what that costs", moved)
-		}
-		if moved := movedBy(28*ms, time.Second); moved > 0 {
-			t.Errorf("%d streams waited 900 ms to leave a short lag of 28", moved)
-		}
-		if moved := movedBy(200*ms, 500*ms); moved == 0 {
-			t.Error("no stream left a lag of 200 ms")
-		}
-	})
+func TestACrowdOfResumesUsesAGatewayThatIsFull(t *testing.T) {
+	for each, want := range map[int][2]int{20: {120, 200}, 1: {0, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			lost, ready, full := newFake(), newFake(), newFake()
+			manyPools(t, 20, each, lost, ready, full)
+			ready.with(func() { ready.beat.Live = 0 })
+			full.with(func() { full.beat.Live, full.beat.Ready = 0, false })
+			time.Sleep(2 * tick)
+			lost.kill()
+			if time.Sleep(tick); full.postCount() < want[0] || full.postCount() > want[1] {
+				t.Errorf("the full gateway got %d resumes and the ready one %d", full.postCount(), ready.postCount())
+			}
+		})
+	}
 }
 
 func TestACrowdOfResumesUsesAGatewayThatLagsLessThanTheLineElsewhere(t *testing.T) {

@@ -1,6 +1,7 @@
 package resume
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -19,12 +20,13 @@ func resumesAfter(t *testing.T, happens func(a, b *fake)) (resumes int) {
 		s := open(t, p)
 		streams[i] = s
 		reading.Go(func() {
-			if longest, _ := drain(s); len(s.Seen()) != streamTokens || longest > 2*a.gap+10*ms {
+			if longest, _ := drain(s); len(s.Seen()) != streamTokens || longest > a.gap+350*ms {
 				t.Errorf("a stream got %d tokens, and waited %v", len(s.Seen()), longest)
 			}
 		})
 	}
-	time.Sleep(2 * a.gap)
+	b.with(func() { b.beat.Live = 0 })
+	time.Sleep(4 * a.gap)
 	happens(a, b)
 	reading.Wait()
 	for _, s := range streams {
@@ -35,21 +37,47 @@ func resumesAfter(t *testing.T, happens func(a, b *fake)) (resumes int) {
 
 func (f *fake) lag(lag time.Duration) { f.with(func() { f.beat.Lag = int32(lag.Milliseconds()) }) }
 
-func TestALaggingGatewaysStreamsMoveAFewAtATime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		resumes := resumesAfter(t, func(a, b *fake) {
-			a.lag(200 * ms)
-			for b.postCount() == 0 {
-				time.Sleep(ms)
-			}
-			if time.Sleep(b.gap - 10*ms); b.postCount() > maxMoving {
-				t.Errorf("%d streams moved before the first had a token", b.postCount())
-			}
+func (f *fake) delayTokens(late time.Duration) { f.with(func() { f.late = late }) }
+
+// starve has a gateway go on sending tokens, late, while its pulse comes only four times a second and admits no lag.
+func (f *fake) starve(late, lasts time.Duration) {
+	f.delayTokens(late)
+	for end := time.Now().Add(lasts); time.Now().Before(end); time.Sleep(260 * ms) {
+		f.hold(true, 250*ms)
+	}
+}
+
+func TestLateStreamsLeaveAGatewayThatIsToBlame(t *testing.T) {
+	for name, happens := range map[string]func(a, b *fake){
+		"it tells of a small lag": func(a, _ *fake) { a.lag(30 * ms); a.delayTokens(200 * ms) },
+		"its pulse is late":       func(a, _ *fake) { a.starve(200*ms, 2*time.Second) },
+		"it tells of a great lag": func(a, _ *fake) { a.lag(200 * ms) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				if resumes := resumesAfter(t, happens); resumes != 100 {
+					t.Errorf("100 streams resumed %d times", resumes)
+				}
+			})
 		})
-		if resumes != 100 {
-			t.Errorf("the streams resumed %d times", resumes)
-		}
-	})
+	}
+}
+
+func TestNoStreamMovesForLessThanAMoveCosts(t *testing.T) {
+	for name, happens := range map[string]func(a, b *fake){
+		"a small lag that lasts": func(a, _ *fake) { a.lag(40 * ms); a.delayTokens(40 * ms) },
+		"only its pulse is late": func(a, _ *fake) { a.starve(0, 2*time.Second) },
+		"its stages are slow":    func(a, _ *fake) { a.delayTokens(200 * ms) },
+		"it pauses once":         func(a, _ *fake) { a.freeze(); time.Sleep(250 * ms); a.thaw() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				if resumes := resumesAfter(t, happens); resumes > 0 {
+					t.Errorf("the streams resumed %d times", resumes)
+				}
+			})
+		})
+	}
 }
 
 func TestNoStreamMovesUnlessAPeerIsMuchBetter(t *testing.T) {
@@ -99,13 +127,38 @@ func TestALaggingGatewayGetsNoNewRequest(t *testing.T) {
 func TestResumesTakeTurnsButNoneWaitsForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, began := open(t, newPool(t, direct(newFake()))).watch, time.Now()
-		for range leastTurns - 1 {
-			w.awaitTurn(t.Context())
+		lost := w.gateways[0]
+		for range turnsPerGateway - 1 {
+			w.awaitTurn(t.Context(), lost)
 		}
-		time.AfterFunc(100*ms, w.awaitTurn(t.Context()))
+		time.AfterFunc(100*ms, w.awaitTurn(t.Context(), lost))
 		for _, want := range []time.Duration{100 * ms, 100*ms + turnPatience} {
-			w.awaitTurn(t.Context())
+			w.awaitTurn(t.Context(), lost)
 			wantBetween(t, time.Since(began), want, want)
 		}
 	})
+}
+
+func TestAllPoolsShareTheTurnsAtALostGatewaysPeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateways := []*fake{newFake(), newFake(), newFake(), newFake()}
+		for _, f := range gateways {
+			f.beat.Live = 4
+		}
+		gateways[3].beat.Cell = "other"
+		w := open(t, newPool(t, direct(gateways...))).watch
+		time.Sleep(2 * tick)
+		lost := w.gateways[slices.IndexFunc(w.gateways, func(g *gateway) bool { return g.base == "http://gateway0" })]
+		if turns := w.turnsAfter(lost); turns != 2*turnsPerGateway/16 {
+			t.Errorf("a pool with one stream of 16 has %d turns at two peers", turns)
+		}
+	})
+}
+
+func TestLostPacketsCountAsLagOnlyIfTheyAreMany(t *testing.T) {
+	for loss, lags := range map[packetLoss]bool{{packets: 2, early: 1}: false, {packets: 2000, early: 10}: false, {packets: 60, early: 9}: true} {
+		if lag := time.Duration(loss.share() * float64(lossLag)); lag > leastLag != lags {
+			t.Errorf("%+v is a lag of %v", loss, lag)
+		}
+	}
 }

@@ -40,6 +40,7 @@ type fake struct {
 	cells      []string // that each post named
 	sendsTo    string   // the cell to which it sends posts that name one, unless ""
 
+	late      time.Duration      // is added to every stream's gap
 	heldUntil map[bool]time.Time // see hold
 	cutsAfter time.Duration      // how long each stream lasts, unless 0
 }
@@ -166,7 +167,9 @@ func (f *fake) sendTokens(r *http.Request, w io.WriteCloser, gap time.Duration) 
 	}
 	_ = json.NewDecoder(r.Body).Decode(&request)
 	for token := len(request.Seen); token < streamTokens; token++ {
-		for left := gap; left > 0; left -= time.Second {
+		left := gap
+		f.with(func() { left += f.late })
+		for ; left > 0; left -= time.Second {
 			if !f.wait(r.Context(), min(left, time.Second)) {
 				return
 			}
