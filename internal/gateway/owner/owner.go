@@ -199,7 +199,7 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Advanced:
 		o.with(m.Binding, func(b *Binding) { o.takeAdvanced(b, m, now) })
 	case *wire.Secured:
-		if b := o.bindings[m.Reader]; !o.passToSource(m, m.Pair, now) && b != nil && b.peer != p { // a copy's source speaks for it
+		if b := o.bindings[m.Reader]; !o.passToSource(m, m.Pair, now) && b != nil && (b.peer != p || m.Source == 0) { // a copy's source speaks for it, until it is loaded at once
 			o.takeSecured(b, m, now)
 		}
 	case *wire.Reused:
