@@ -38,7 +38,7 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 	// What a binding computed before it handed back is read to the end, so that no step is redone.
 	// But if it has no state and has delivered it all, its reader's heir would have it recompute that log.
 	at := 0
-	if old.phase == yielded && (!g.slots[stage].stateless || old.final > g.in.Cursor) {
+	if old.phase == yielded && (!g.slots[stage].stateless || old.final > g.in.Cursor) && !o.leavesNoResult(old) {
 		at = old.final
 	}
 	order.Resume, done = old.resume, true
@@ -84,6 +84,13 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 	// The owner can be ahead of the next stage if a later one reused an earlier generation's state.
 	order.Resume = max(order.Resume, order.Consumed.Length, g.in.Cursor)
 	return order, done
+}
+
+// leavesNoResult reports whether a binding that is left in haste has only outputs that the next stage had used before its
+// own move. That stage's heir then catches up from this one's, and not from a holder that may be slow to answer.
+func (o *Owner) leavesNoResult(old *Binding) bool {
+	g, next := old.generation, old.stage+1
+	return old.abrupt && next < len(g.slots) && old.final <= g.Current(next).resume && wire.CopiesLog(o.config.Spec, old.stage)
 }
 
 // seal sends a Seal unless that is done already, and reports whether the reader has answered.

@@ -22,7 +22,7 @@ const (
 	// lossLag times the share of a gateway's packets that come after a lost one counts as its lag.
 	lossLag = time.Second
 	// A move takes about moveTime, and resumeTime more for each resume that is ahead of it at its new gateway.
-	resumeTime = time.Millisecond
+	moveTime, resumeTime = 100 * time.Millisecond, time.Millisecond
 	// paceMemory is about how many tokens a stream's usual wait goes by.
 	paceMemory = 32
 )
@@ -43,7 +43,6 @@ func (w *watch) noteLags() {
 	ours, all := 0, 0
 	for _, g := range w.gateways {
 		ours, all = ours+len(g.connections), all+g.load()
-		xlog(w, g)
 		g.tokenLag = max(time.Duration(g.beat.Lag)*time.Millisecond, time.Duration(g.carrier.lossShare()*float64(lossLag)))
 		g.lag += (min(max(g.tokenLag, g.pulseLag()), g.lag+3*leastLag) - g.lag) / lagInertia // however long one pause was
 		g.recentLag = max(g.lag, g.recentLag-g.recentLag/lagMemory)
@@ -96,7 +95,7 @@ func (g *gateway) lags() bool { return g.betterPeers > 0 }
 
 // lineTime is how long a gateway takes for some of this pool's resumes. Other pools are taken to send their share of the same crowd.
 func (w *watch) lineTime(resumes int32) time.Duration {
-	return time.Duration(float64(resumes) * w.pools * float64(xResume))
+	return time.Duration(float64(resumes) * w.pools * float64(resumeTime))
 }
 
 // pace is how long a connection is silent between two tokens.
@@ -125,7 +124,7 @@ func (c *connection) lateness() time.Duration {
 
 // shed hangs up on those of a lagging gateway's streams that would be better off elsewhere. They then resume.
 func (w *watch) shed(g *gateway) {
-	if !g.lags() || xOff {
+	if !g.lags() {
 		return
 	}
 	expected := min(g.lag, g.tokenLag) // a late pulse alone may come through a load balancer
