@@ -312,6 +312,8 @@ func (m *SendCache) fields(c *codec.Codec) {
 type Seal struct {
 	Pair
 	At int
+	// Drafts is the end of the drafts that the owner has accepted. The reader counts their inputs as consumed.
+	Drafts int
 	// Number tells the answer from that to an earlier Seal, since which the reader may have read on.
 	Number int
 }
@@ -320,6 +322,7 @@ func (*Seal) kind() uint8 { return kindSeal }
 func (m *Seal) fields(c *codec.Codec) {
 	m.Pair.fields(c)
 	c.Count(&m.At)
+	c.Count(&m.Drafts)
 	c.Count(&m.Number)
 }
 

@@ -168,7 +168,11 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	switch m := message.(type) {
 	case *wire.Data:
 		if !o.detours.passToReader(m.Pair, bytes) {
-			return o.takeTokens(s, m, payload, now)
+			return o.takeTokens(s, m, payload, nil, now)
+		}
+	case *wire.Drafted:
+		if !o.detours.passToReader(m.Pair, bytes) {
+			return o.takeDrafted(s, m, payload, now)
 		}
 	case *wire.Subscribe:
 		if m.SourceStage() >= 0 {
@@ -201,7 +205,7 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Advanced:
 		o.with(m.Binding, func(b *Binding) { o.takeAdvanced(b, m, now) })
 	case *wire.Secured:
-		if b := o.bindings[m.Reader]; !o.passToSource(m, m.Pair, now) && b != nil && b.peer != p { // a copy's source speaks for it
+		if b := o.bindings[m.Reader]; !o.passToSource(m, m.Pair, now) && b != nil && (b.peer != p || m.Source == 0) { // a copy's source speaks for it, until it is loaded at once
 			o.takeSecured(b, m, now)
 		}
 	case *wire.Reused:
