@@ -114,8 +114,8 @@ func (s *seats) write(promises map[uint64][]string) (isAnothers func(uint64) boo
 		case s.lock == nil || id == s.own:
 			s.unwritten.Store(true)
 		default:
-			removed, refusal := s.lock.RemoveSeat(id, s.lease)
-			if others[id], unsynced = errors.Is(refusal, lifelock.ErrInherited), unsynced || removed; !others[id] {
+			refusal := s.lock.RemoveSeat(id, s.lease)
+			if others[id], unsynced = errors.Is(refusal, lifelock.ErrInherited), true; !others[id] {
 				err = errors.Join(err, refusal)
 			}
 		}

@@ -79,26 +79,26 @@ func (l *Lock) Inherit(id uint64) (*Seat, error) {
 
 // RemoveSeat sees to it that a process which [Lock.Exited] has listed has no heir, and has had none since then or
 // for some time. Call [Lock.SyncRemovals] before relying on that.
-func (l *Lock) RemoveSeat(id uint64, quiet time.Duration) (removed bool, err error) {
+func (l *Lock) RemoveSeat(id uint64, quiet time.Duration) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	lock, err := tryLock(l.ended[id].lock, syscall.LOCK_SH)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return false, nil
+		return nil
 	case errors.Is(err, syscall.EWOULDBLOCK):
-		return false, ErrInherited
+		return ErrInherited
 	case err != nil:
-		return false, err
+		return err
 	}
 	defer lock.Close()
 	if time.Since(l.sight(id, lock.Name()).changedAt) < quiet {
-		return false, ErrTooSoon
+		return ErrTooSoon
 	}
 	if err = os.Remove(seatPath(lock.Name())); errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return nil
 	}
-	return err == nil, err
+	return err
 }
 
 // SyncRemovals makes those durable.
