@@ -2,6 +2,7 @@ package resume
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 )
@@ -17,6 +18,8 @@ const (
 	searchesEarned = 4
 	// spareSearches is the most that it saves up.
 	spareSearches = 16
+	// unableTime is how long no resume asks a gateway that has just refused one, if its pulse agrees.
+	unableTime = 250 * time.Millisecond
 )
 
 // kin is the same for streams that gateways are likely to refuse alike. Each has its own line, so that a refusal of
@@ -36,6 +39,8 @@ type budget struct {
 	tries int
 	lines map[kin][]applicant
 	order []kin // the keys of lines, from the one whose turn is next
+	// unable has the gateways that no resume asks for now.
+	unable map[*gateway]excuse
 }
 
 // applicant is a stream that waits to search again.
@@ -88,6 +93,7 @@ func (w *watch) refillBudget() {
 			return over
 		})
 	}
+	maps.DeleteFunc(w.budget.unable, func(g *gateway, e excuse) bool { return w.clock >= e.until || !g.saysUnable() })
 	w.budget.tries += triesPerTick
 	w.spendBudget()
 }
@@ -118,4 +124,40 @@ func (w *watch) grantSearch(k kin) {
 	w.budget.tries -= w.searchCost()
 }
 
-func (w *watch) searchCost() int { return max(len(w.gateways), leastTries) }
+// searchCost is how many gateways a search may ask.
+func (w *watch) searchCost() int { return max(len(w.gateways)-len(w.budget.unable), leastTries) }
+
+// excuse is a gateway's answer to a resume, which its pulse bore out.
+type excuse struct {
+	answer error
+	until  time.Duration
+}
+
+// saysUnable reports whether the gateway's pulse is down, or says that it serves nobody.
+func (g *gateway) saysUnable() bool { return g.state != unknown && !g.beat.Ready && !g.beat.Serving }
+
+// noteUnable lets one resume's answer stand for all others for a moment. It does not stand for long, since a gateway
+// that takes no new request may yet take a resume.
+func (b *budget) noteUnable(g *gateway, answer error, now time.Duration) {
+	if b.unable == nil {
+		b.unable = map[*gateway]excuse{}
+	}
+	b.unable[g] = excuse{answer, now + unableTime}
+}
+
+func (w *watch) provedUnable(g *gateway) bool {
+	_, proved := w.budget.unable[g]
+	return proved && g.saysUnable()
+}
+
+// answerOfUnasked returns the most telling answer of the gateways that a resume has left out, or nil.
+func (s *search) answerOfUnasked() (answer error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for g, e := range s.budget.unable {
+		if s.resuming() && s.mayAsk(g) && (answer == nil || classify(e.answer) > classify(answer)) {
+			answer = e.answer
+		}
+	}
+	return answer
+}

@@ -87,7 +87,7 @@ func TestWaitingStreamsAskWithinABudgetAndAllGoOnOnceAGatewayServes(t *testing.T
 			time.Sleep(time.Second) // each has had its first search
 			before := o.tries()
 			time.Sleep(length - time.Second)
-			if tries := o.tries() - before; tries > 1700 {
+			if tries := o.tries() - before; tries > 300 {
 				t.Errorf("%s: gateways got %d tries in 4 s", story, tries)
 			}
 			f := o.gateways[0]
@@ -121,5 +121,28 @@ func TestAStreamThatNeverGotItsTurnAsksAReadyGatewayBeforeItFails(t *testing.T) 
 		f := o.gateways[0]
 		time.AfterFunc(time.Second, func() { f.with(func() { f.beat, f.status = beat{Ready: true, Serving: true}, 0 }) })
 		wantBetween(t, wantWhole(t, s, 1), 29*time.Second, 31*time.Second)
+	})
+}
+
+// One cell comes back, and the other a moment later. Both have just refused resumes.
+func TestAfterAnOutageResumesGoToTheirOwnCellAsSoonAsItServes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &watch{}
+		for _, cell := range []string{"a", "b", "b"} {
+			w.gateways = append(w.gateways, &gateway{cell: cell, state: beating})
+		}
+		search := w.newSearch(&Request{Header: http.Header{}}, &connection{gateway: w.gateways[2], cell: "b"})
+		for _, g := range w.gateways[1:] {
+			search.note(g, &Reply{Status: http.StatusServiceUnavailable})
+		}
+		if g := search.choose(); g != w.gateways[0] {
+			t.Error("it asks a gateway that has just refused")
+		}
+		for _, g := range w.gateways {
+			g.beat = beat{Ready: true, Serving: true}
+		}
+		if g := search.choose(); g != w.gateways[1] {
+			t.Errorf("it goes to cell %q", g.cell)
+		}
 	})
 }

@@ -115,7 +115,7 @@ func (s *search) rank(g *gateway) rank {
 		return rankSilent
 	case g.retired || g.beat.Draining || g == s.lost: // a drain's cut may come before the beat that tells of it
 		return rankLeaving
-	case g.state != unknown && !g.beat.Ready && !g.beat.Serving:
+	case g.saysUnable():
 		return rankUnable // it is idle, so its load would put it before those that are only full
 	case !s.wants(g.serves.Version):
 		return rankOtherVersion
@@ -197,7 +197,7 @@ func (s *search) send(ctx context.Context) (*connection, error) {
 			s.setHeader(NoQueueHeader, "1")
 		}
 	}
-	return nil, cmp.Or(s.answer, ErrUnreachable)
+	return nil, cmp.Or(s.answer, s.answerOfUnasked(), ErrUnreachable)
 }
 
 // dropHeader leaves one out of later tries.
@@ -238,6 +238,9 @@ func (s *search) next(ctx context.Context) *connection {
 // choose returns the next gateway that is worth asking, or nil.
 func (s *search) choose() *gateway {
 	untried := func(g *gateway) bool { return !slices.Contains(s.tried, g) }
+	if s.resuming() {
+		untried = func(g *gateway) bool { return !slices.Contains(s.tried, g) && !s.provedUnable(g) }
+	}
 	g := s.best(untried)
 	switch {
 	case s.resuming():
@@ -252,7 +255,9 @@ func (s *search) choose() *gateway {
 		g = s.best(func(g *gateway) bool { return untried(g) && s.mayServe(g) })
 	}
 	if g == nil && !s.refused && len(s.tried) < leastTries {
-		return s.best(func(g *gateway) bool { return g.alive() && (!s.unable || s.mayServe(g)) })
+		return s.best(func(g *gateway) bool {
+			return g.alive() && (!s.unable || s.mayServe(g)) && !(s.resuming() && s.provedUnable(g))
+		})
 	}
 	return g
 }
@@ -312,11 +317,11 @@ func (s *search) note(g *gateway, err error) (final bool) {
 	}
 	switch kind {
 	case unanswered, failed, leaving:
-		g.shunnedUntil = s.clock + shunTime
+		s.noteFailure(g, err)
 	case noModel:
 		s.lacking = append(s.lacking, g)
 	case unable:
-		g.shunnedUntil = s.clock + shunTime
+		s.noteFailure(g, err)
 		s.unable = true
 		if reply, _ := errors.AsType[*Reply](err); reply.Code == codeNoTokenizer && !s.cursor {
 			s.mute++
@@ -335,6 +340,16 @@ func (s *search) note(g *gateway, err error) (final bool) {
 		}
 	}
 	return errors.Is(err, errAllSilent)
+}
+
+// noteFailure shuns a gateway whose pulse does not explain why it could not serve. Any other comes last by its pulse, and
+// must be first again as soon as that has changed: its cell's resumes would otherwise go to other cells, and stay relayed.
+func (s *search) noteFailure(g *gateway, answer error) {
+	if !g.saysUnable() {
+		g.shunnedUntil = s.clock + shunTime
+	} else if s.resuming() {
+		s.budget.noteUnable(g, answer, s.clock)
+	}
 }
 
 // someNeverHeard reports whether a gateway that does not answer may have any model. It may be starting, and so is
