@@ -37,37 +37,52 @@ func (s *Stream) kin(lost *connection) kin {
 // budget is guarded by the watch's lock. Its zero value is ready.
 type budget struct {
 	tries int
-	lines map[kin][]applicant
+	lines map[kin]*line
 	order []kin // the keys of lines, from the one whose turn is next
 	// unable has the gateways that no resume asks for now.
-	unable map[*gateway]excuse
+	unable map[*gateway]recentRefusal
 }
 
-// applicant is a stream that waits to search again.
+// line has the streams of one kin that wait to search again.
+type line struct {
+	waiting []applicant
+	// movedAt is when one of the kin was last accepted. A stream's patience does not count the time until then.
+	movedAt time.Duration
+}
+
+// applicant is such a stream. Its times are by the watch's clock.
 type applicant struct {
-	ctx      context.Context
-	deadline time.Duration // by the watch's clock
-	granted  chan<- bool
+	ctx              context.Context
+	cameAt, deadline time.Duration
+	answer           chan<- turn
 }
 
-// awaitBudget reports whether a stream may search again. It gives up at the deadline, or when ctx ends.
-func (w *watch) awaitBudget(ctx context.Context, k kin, deadline time.Duration) bool {
-	granted, b := make(chan bool, 1), &w.budget
+// turn ends a wait in line, of which some time is excused.
+type turn struct {
+	granted bool
+	excused time.Duration
+}
+
+func (l *line) excuses(a applicant) time.Duration { return max(l.movedAt-a.cameAt, 0) }
+
+// awaitBudget says whether a stream may search again. It gives up at the deadline, or when ctx ends.
+func (w *watch) awaitBudget(ctx context.Context, k kin, deadline time.Duration) turn {
+	answer, b := make(chan turn, 1), &w.budget
 	w.mu.Lock()
 	if b.lines == nil {
-		b.lines = map[kin][]applicant{}
+		b.lines = map[kin]*line{}
 	}
-	if _, listed := b.lines[k]; !listed {
-		b.order = append(b.order, k)
+	if b.lines[k] == nil {
+		b.lines[k], b.order = &line{}, append(b.order, k)
 	}
-	b.lines[k] = append(b.lines[k], applicant{ctx, deadline, granted})
+	b.lines[k].waiting = append(b.lines[k].waiting, applicant{ctx, w.clock, deadline, answer})
 	w.spendBudget()
 	w.mu.Unlock()
 	select {
-	case ok := <-granted:
-		return ok
+	case t := <-answer:
+		return t
 	case <-ctx.Done():
-		return false
+		return turn{}
 	}
 }
 
@@ -76,24 +91,27 @@ func (w *watch) noteResumed(k kin) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.budget.tries += searchesEarned * w.searchCost()
-	for range min(searchesEarned, len(w.budget.lines[k])) {
-		w.grantSearch(k)
+	if l := w.budget.lines[k]; l != nil {
+		l.movedAt = w.clock
+		for range min(searchesEarned, len(l.waiting)) {
+			w.grantSearch(l)
+		}
 	}
 	w.spendBudget()
 }
 
 // refillBudget is called at every tick.
 func (w *watch) refillBudget() {
-	for k, line := range w.budget.lines {
-		w.budget.lines[k] = slices.DeleteFunc(line, func(a applicant) bool {
-			over := w.clock >= a.deadline || a.ctx.Err() != nil
+	for _, l := range w.budget.lines {
+		l.waiting = slices.DeleteFunc(l.waiting, func(a applicant) bool {
+			over := w.clock >= a.deadline+l.excuses(a) || a.ctx.Err() != nil
 			if over {
-				a.granted <- false
+				a.answer <- turn{excused: l.excuses(a)}
 			}
 			return over
 		})
 	}
-	maps.DeleteFunc(w.budget.unable, func(g *gateway, e excuse) bool { return w.clock >= e.until || !g.saysUnable() })
+	maps.DeleteFunc(w.budget.unable, func(g *gateway, e recentRefusal) bool { return w.clock >= e.until || !g.saysUnable() })
 	w.budget.tries += triesPerTick
 	w.spendBudget()
 }
@@ -104,10 +122,11 @@ func (w *watch) spendBudget() {
 	for len(b.order) > 0 && b.tries >= w.searchCost() {
 		k := b.order[0]
 		b.order = b.order[1:]
-		if len(b.lines[k]) > 0 {
-			w.grantSearch(k)
+		l := b.lines[k]
+		if len(l.waiting) > 0 {
+			w.grantSearch(l)
 		}
-		if len(b.lines[k]) > 0 {
+		if len(l.waiting) > 0 {
 			b.order = append(b.order, k)
 		} else {
 			delete(b.lines, k)
@@ -117,18 +136,18 @@ func (w *watch) spendBudget() {
 }
 
 // grantSearch lets the first stream of a line go.
-func (w *watch) grantSearch(k kin) {
-	line := w.budget.lines[k]
-	line[0].granted <- true
-	w.budget.lines[k] = line[1:]
+func (w *watch) grantSearch(l *line) {
+	first := l.waiting[0]
+	first.answer <- turn{true, l.excuses(first)}
+	l.waiting = l.waiting[1:]
 	w.budget.tries -= w.searchCost()
 }
 
 // searchCost is how many gateways a search may ask.
 func (w *watch) searchCost() int { return max(len(w.gateways)-len(w.budget.unable), leastTries) }
 
-// excuse is a gateway's answer to a resume, which its pulse bore out.
-type excuse struct {
+// recentRefusal is a gateway's answer to a resume, which its pulse bore out.
+type recentRefusal struct {
 	answer error
 	until  time.Duration
 }
@@ -140,9 +159,9 @@ func (g *gateway) saysUnable() bool { return g.state != unknown && !g.beat.Ready
 // that takes no new request may yet take a resume.
 func (b *budget) noteUnable(g *gateway, answer error, now time.Duration) {
 	if b.unable == nil {
-		b.unable = map[*gateway]excuse{}
+		b.unable = map[*gateway]recentRefusal{}
 	}
-	b.unable[g] = excuse{answer, now + unableTime}
+	b.unable[g] = recentRefusal{answer, now + unableTime}
 }
 
 func (w *watch) provedUnable(g *gateway) bool {

@@ -6,15 +6,19 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // outage is a pool whose gateways have all died under its streams, and have come back unable to serve.
 type outage struct {
 	gateways []*fake
 	streams  []*Stream
+	divert   atomic.Pointer[func(*fake) *fake] // of resumes
 }
 
 // newOutage takes the API key of each stream. Gateways never again accept the key "barred".
@@ -27,6 +31,9 @@ func newOutage(t *testing.T, gateways, streams int, keyOf func(stream int) strin
 		all[fmt.Sprint("gateway", i)] = func(r *http.Request) *fake {
 			if r.Header.Get("Authorization") == "barred" && r.Header.Get(CursorHeader) != "" {
 				return barring
+			}
+			if divert := o.divert.Load(); divert != nil && r.Header.Get(CursorHeader) != "" {
+				return (*divert)(f)
 			}
 			return f
 		}
@@ -102,7 +109,7 @@ func TestAStreamLeavesTheLineWithItsCaller(t *testing.T) {
 		w := &watch{}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if w.awaitBudget(ctx, kin{}, time.Hour) {
+		if w.awaitBudget(ctx, kin{}, time.Hour).granted {
 			t.Error("it may search")
 		}
 		if w.refillBudget(); len(w.budget.lines) != 0 || w.budget.tries != triesPerTick {
@@ -144,5 +151,27 @@ func TestAfterAnOutageResumesGoToTheirOwnCellAsSoonAsItServes(t *testing.T) {
 		if g := search.choose(); g != w.gateways[1] {
 			t.Errorf("it goes to cell %q", g.cell)
 		}
+	})
+}
+
+// The gateway has room for one more stream every 100 ms, so the last must wait for a minute.
+func TestNoStreamLosesPatienceInALineThatMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := newOutage(t, 4, 600, func(int) string { return "a" })
+		full, open := newFake(), o.gateways[0]
+		full.refuse(http.StatusTooManyRequests, "overloaded")
+		open.with(func() { open.beat, open.status = beat{Serving: true}, 0 })
+		room := rate.NewLimiter(10, 1)
+		o.divert.Store(new(func(f *fake) *fake {
+			if f == open && !room.Allow() {
+				return full
+			}
+			return f
+		}))
+		var reading sync.WaitGroup
+		for _, s := range o.streams {
+			reading.Go(func() { wantWhole(t, s, 1) })
+		}
+		reading.Wait()
 	})
 }

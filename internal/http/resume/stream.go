@@ -381,8 +381,11 @@ func (s *Stream) findGateway(lost *connection, cause error) error {
 			sleep(s.ctx, s.pause/2+rand.N(s.pause/2), recovered)
 		}
 		// Its turn may not have come in all that time, so a stream does not fail beside a ready gateway without asking.
-		if answer != nil && !s.watch.awaitBudget(s.ctx, s.kin(lost), last+s.watch.config.Patience-s.lostFor) && !s.watch.ready() {
-			break
+		if answer != nil {
+			turn := s.watch.awaitBudget(s.ctx, s.kin(lost), last+s.watch.config.Patience-s.lostFor)
+			if last += turn.excused; !turn.granted && !s.watch.ready() {
+				break
+			}
 		}
 		_, recovered = s.watch.now()
 		answer = s.connect(lost)
