@@ -164,9 +164,10 @@ func (b *budget) noteUnable(g *gateway, answer error, now time.Duration) {
 	b.unable[g] = recentRefusal{answer, now + unableTime}
 }
 
-func (w *watch) provedUnable(g *gateway) bool {
-	_, proved := w.budget.unable[g]
-	return proved && g.saysUnable()
+// provedUnable reports whether the search is a resume's, and need not ask a gateway.
+func (s *search) provedUnable(g *gateway) bool {
+	_, proved := s.budget.unable[g]
+	return proved && s.resuming() && g.saysUnable()
 }
 
 // answerOfUnasked returns the most telling answer of the gateways that a resume has left out, or nil.
@@ -174,7 +175,7 @@ func (s *search) answerOfUnasked() (answer error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for g, e := range s.budget.unable {
-		if s.resuming() && s.mayAsk(g) && (answer == nil || classify(e.answer) > classify(answer)) {
+		if s.provedUnable(g) && s.mayAsk(g) && (answer == nil || classify(e.answer) > classify(answer)) {
 			answer = e.answer
 		}
 	}

@@ -237,10 +237,7 @@ func (s *search) next(ctx context.Context) *connection {
 
 // choose returns the next gateway that is worth asking, or nil.
 func (s *search) choose() *gateway {
-	untried := func(g *gateway) bool { return !slices.Contains(s.tried, g) }
-	if s.resuming() {
-		untried = func(g *gateway) bool { return !slices.Contains(s.tried, g) && !s.provedUnable(g) }
-	}
+	untried := func(g *gateway) bool { return !slices.Contains(s.tried, g) && !s.provedUnable(g) }
 	g := s.best(untried)
 	switch {
 	case s.resuming():
@@ -256,7 +253,7 @@ func (s *search) choose() *gateway {
 	}
 	if g == nil && !s.refused && len(s.tried) < leastTries {
 		return s.best(func(g *gateway) bool {
-			return g.alive() && (!s.unable || s.mayServe(g)) && !(s.resuming() && s.provedUnable(g))
+			return g.alive() && (!s.unable || s.mayServe(g)) && !s.provedUnable(g)
 		})
 	}
 	return g
