@@ -170,9 +170,9 @@ func (s *Session) sendGreeting(kind uint8, now clock.Time) {
 	g := greeting{
 		kind: kind, protocol: Protocol, session: s.id, attempt: s.attempt, resuming: s.everUp,
 		from: Peer{Identity: t.names[len(t.names)-1], Instance: t.instance, Address: t.address}, to: s.target,
-		received: s.received, sentAt: now, juror: t.juror,
+		received: s.received, sentAt: now, juror: t.juror, disowned: s.out.results.disowned,
 	}
-	t.sendFrame(s.conn, g.fields)
+	t.sendFrame(s.conn, g.write)
 }
 
 // sendFrame sends a frame that has no number, at once.
@@ -185,8 +185,7 @@ func (t *Table) sendFrame(conn ConnID, fields func(*codec.Codec)) {
 // greet answers the first frame of an accepted connection.
 func (t *Table) greet(conn ConnID, frame []byte, now clock.Time) {
 	var hello greeting
-	t.codec.StartReading(frame)
-	hello.fields(&t.codec)
+	hello.read(&t.codec, frame)
 	if hello.kind >= frameData && hello.kind <= frameCourt || !t.forgetLoose(conn) {
 		return // left over from a session that has ended
 	}
@@ -205,7 +204,7 @@ func (t *Table) greet(conn ConnID, frame []byte, now clock.Time) {
 		t.network.Close(conn) // our claim is still on its way to us, or the dialer has moved on
 	case !known || t.retired && s == nil:
 		t.refuse(conn, Refused, fmt.Sprintf("this is not %s under epoch %v", hello.to.Name, hello.to.Epoch), now)
-	case s == nil && hello.resuming:
+	case s == nil && hello.resuming, s != nil && s.endsForResults(&hello, now):
 		t.refuse(conn, Forgotten, "no such session", now)
 	default:
 		if s == nil {
@@ -239,14 +238,15 @@ func (s *Session) takeAnswer(frame []byte, now clock.Time) {
 		return
 	}
 	var welcome greeting
-	t.codec.StartReading(frame)
-	welcome.fields(&t.codec)
+	welcome.read(&t.codec, frame)
 	if t.codec.Err() != nil || welcome.kind != frameWelcome || welcome.session != s.id {
 		s.disconnect(now)
 		return
 	}
-	s.establish(&welcome, now)
-	s.startWatch()
+	if !s.endsForResults(&welcome, now) {
+		s.establish(&welcome, now)
+		s.startWatch()
+	}
 }
 
 func (s *Session) establish(g *greeting, now clock.Time) {

@@ -74,6 +74,7 @@ type greeting struct {
 	received uint64 // the last frame that the sender has
 	sentAt   clock.Time
 	juror    directory.Juror
+	disowned uint64 // see results.go
 }
 
 func (g *greeting) fields(c *codec.Codec) {
@@ -89,6 +90,20 @@ func (g *greeting) fields(c *codec.Codec) {
 	c.Uint64(&g.juror.ID)
 	c.String(&g.juror.Host)
 	c.String(&g.juror.Zone)
+}
+
+// write and read add the field that few greetings have.
+func (g *greeting) write(c *codec.Codec) {
+	if g.fields(c); g.disowned != 0 {
+		c.Uint64(&g.disowned)
+	}
+}
+
+func (g *greeting) read(c *codec.Codec, frame []byte) {
+	c.StartReading(frame)
+	if g.fields(c); len(c.Rest()) > 0 {
+		c.Uint64(&g.disowned)
+	}
 }
 
 // check asks a witness to try for some time to reach a suspect.

@@ -18,9 +18,11 @@ func (s *Session) announceName(now clock.Time) {
 func (s *Session) takeNewName(frame []byte, now clock.Time) {
 	t := s.table
 	var g greeting
-	t.codec.StartReading(frame)
-	if g.fields(&t.codec); t.codec.Err() != nil {
+	if g.read(&t.codec, frame); t.codec.Err() != nil {
 		s.disconnect(now)
+		return
+	}
+	if s.endsForResults(&g, now) {
 		return
 	}
 	s.noteName(g.from)

@@ -23,7 +23,7 @@ type JurorConfig struct {
 }
 
 func (n *Node) openCourt() {
-	config := jury.Config{Apply: func(changes []directory.Change, now clock.Time) { n.apply(changes, now) }, KeepsResults: n.config.KeepsResults}
+	config := jury.Config{Apply: func(changes []directory.Change, now clock.Time) { n.apply(changes, now) }, Stage: n.config.Stage}
 	juror := n.config.Juror
 	clerk, hasJuries := n.config.Directory.(directory.Clerk)
 	if juror == nil || !hasJuries {

@@ -50,8 +50,8 @@ type Config struct {
 	Load func() int
 	// MayStartAnew reports whether a new instance would cost no work. Only Visit needs it. It runs under the lock.
 	MayStartAnew func(now clock.Time) bool
-	// KeepsResults reports whether a resume may come for some, which a guest could not deliver. It runs under the lock, and may be nil.
-	KeepsResults func() bool
+	// Stage is set if the node keeps its state as a guest. Its methods run under the lock.
+	Stage jury.Stage
 	// Reclaim makes a node outlast its epoch. A jury extends its lease while the directory is away.
 	// If the lease ends all the same, it claims its name again, as a new instance.
 	Reclaim bool

@@ -9,7 +9,7 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// Config sets a court up. A process that is no juror needs only KeepsResults. No function may block.
+// Config sets a court up. A process that is no juror needs only Stage. No function may block.
 type Config struct {
 	// Juror describes the process, and Address is where it listens.
 	Juror   directory.Juror
@@ -22,8 +22,16 @@ type Config struct {
 	Report      func(directory.Report)
 	// Claim tries to get the seat of a juror that has exited, and then calls [Court.Inherit].
 	Claim func(id uint64)
-	// KeepsResults reports whether a stage has results that a resume may come for. It may be nil.
-	KeepsResults func() bool
+	// Stage may be nil.
+	Stage Stage
+}
+
+// Stage is a process that keeps its state when it becomes a guest.
+type Stage interface {
+	// KeepsResults reports whether it has any that a resume may come for.
+	KeepsResults() bool
+	// LeaveEpoch says that it must deliver nothing that it has computed so far.
+	LeaveEpoch(now clock.Time)
 }
 
 // Court is one process's part in juries: as a holder and, in a gateway, as a juror. It outlasts

@@ -57,6 +57,10 @@ func (c *Court) Guest() *Tenure {
 
 // Visit makes a guest of an instance that has no name. The caller must record the claim, and then call RenewGuest.
 func (c *Court) Visit(name string, i Invitation, now clock.Time) link.Identity {
+	if c.config.Stage != nil && c.KeepsInstance(now) {
+		c.config.Stage.LeaveEpoch(now)
+		c.links.DisownResults()
+	}
 	t := NewTenure(i.Lease, now)
 	t.renewedAt -= i.Lease // so the directory counts as late from the start
 	guest := link.Identity{

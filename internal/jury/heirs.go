@@ -67,6 +67,6 @@ func (c *Court) askHeirs(juror *contact, a ask) {
 // the results that it keeps for resumes, and it can once most of its jurors have restarted.
 func (c *Court) awaitsHeirs(host directory.Juror) bool {
 	jurors := c.tenure.jurors()
-	return !slices.Contains(jurors, host.ID) && c.config.KeepsResults != nil && c.config.KeepsResults() &&
+	return !slices.Contains(jurors, host.ID) && c.config.Stage != nil && c.config.Stage.KeepsResults() &&
 		slices.ContainsFunc(jurors, func(id uint64) bool { return c.contacts[id] != nil && mayBeHeir(host, c.contacts[id]) })
 }

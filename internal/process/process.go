@@ -11,6 +11,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -88,14 +89,11 @@ func (p *Process) Recorder() record.Log {
 
 // Listen starts the node, which has no name yet. If it fails, the process has finished.
 func (p *Process) Listen(m Machine, answer func(node.Question) ([]byte, error)) (err error) {
-	var keepsResults func() bool
-	if stage, ok := m.(interface{ KeepsResults() bool }); ok {
-		keepsResults = stage.KeepsResults
-	}
+	stage, _ := m.(jury.Stage)
 	p.Node, err = node.New(node.Config{
 		Directory: p.Config.Directory, Transport: p.Config.Transport, Listen: p.Config.Listen, Advertise: p.Config.Advertise,
 		Logger: p.Config.Logger, Audit: p.Recorder(), Meta: p.Info.Encode(), Load: m.Live, MayStartAnew: m.MayStartAnew, Answer: answer,
-		Reclaim: true, Displaced: p.displaced, Juror: p.Juror, KeepsResults: keepsResults,
+		Reclaim: true, Displaced: p.displaced, Juror: p.Juror, Stage: stage,
 	}, m)
 	if err != nil {
 		p.Finish()

@@ -147,6 +147,7 @@ type contents struct {
 	stateless  bool         // see handBack
 	failed     bool         // a call with it has, or its rebuild has diverged
 	drafts     *drafts
+	old        *oldResults // nil unless the holder has been a guest
 	log        blocks.Array
 	logSums    sums
 	tokensFrom int      // the first position whose output is surely a token of this completion, with its note

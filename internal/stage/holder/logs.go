@@ -29,7 +29,7 @@ func (h *Holder) logStart(b *binding) int {
 
 // repeat serves a reader that wants outputs again, which it has and the log has forgotten.
 func (h *Holder) repeat(b *binding, f *feed) {
-	end := min(b.log.First(), f.has, b.released, f.Credit)
+	end := min(max(b.log.First(), b.oldEnd()), f.has, b.released, f.Credit)
 	if end > f.Next() {
 		h.coder.Send(f.Link, &wire.Repeat{Data: wire.Data{Pair: f.Pair(), From: f.Next(), Count: end - f.Next()}, Sum: b.logSums.at[end]})
 		f.Skip(end - f.Next())
@@ -103,6 +103,9 @@ func (b *binding) repeatsPrompt() bool { return b.consumed.Length > 0 && b.resum
 // exportable is how many positions a binding has for a standby. An heir releases none until it has matched what its
 // reader consumed, but a prompt is copied meanwhile: the standby would have to match the same before it released any.
 func (b *binding) exportable(f *feed) int {
+	if b.withholds() {
+		return min(b.released, b.old.accepted)
+	}
 	if !b.repeatsPrompt() || b.presumed || f.compares {
 		return b.released
 	}

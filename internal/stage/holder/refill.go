@@ -62,11 +62,12 @@ func (h *Holder) tendRefills(now clock.Time) {
 
 // needsRefill is false for a spare, whose reader may come before its Activate and its source.
 func (h *Holder) needsRefill(b *binding) bool {
-	return h.logStart(b) > 0 && b.role == wire.Current && b.owner != nil && !b.owner.absent && b.lacksOutputs(h.logStart(b))
+	end := h.refillEnd(b)
+	return end > 0 && b.role == wire.Current && b.owner != nil && !b.owner.absent && b.lacksOutputs(end) && !b.withholds()
 }
 
 func (h *Holder) tendRefill(b *binding, now clock.Time) {
-	if r := b.refill; r == nil || r.owner != b.owner || r.limit < h.logStart(b) || b.lacksOutputs(h.logStart(r)) || r.copiesPrincipal() && b.stateless {
+	if r := b.refill; r == nil || r.owner != b.owner || r.limit < h.refillEnd(b) || b.lacksOutputs(h.logStart(r)) || r.copiesPrincipal() && b.stateless {
 		h.endRefill(b, now)
 		from := h.refillStart(b)
 		if from > b.log.Len() { // that state is still on its way from the store
@@ -116,7 +117,7 @@ func (h *Holder) copyPrincipal(r *binding, most int) {
 // startRefill makes the refill current, since a stream waits for it, and so it gets memory as a running generation does.
 func (h *Holder) startRefill(b *binding, from int, now clock.Time) {
 	h.refills++
-	length := h.logStart(b)
+	length := h.refillEnd(b)
 	m := &wire.Bind{
 		Binding: wire.Key{b.id, h.refills}.Next(nil)[0], Generation: b.generation, Role: wire.Current, Sampling: b.sampling,
 		Prompt: b.prompt, Known: length, Positions: length, Expected: length, Isolation: b.isolation, Born: b.born, Tier: b.tier,
@@ -149,7 +150,10 @@ func (h *Holder) sendRefilled(b *binding, f *feed) (congested bool) {
 	if r == nil || r.life.dropped() || f.Next() < r.log.First() {
 		return false
 	}
-	congested = f.PumpWith(&r.log, h.sumsToSend(r), b.refilled)
+	from := f.Next()
+	if congested = f.PumpWith(&r.log, h.sumsToSend(r), b.refilled); f.Next() > from {
+		f.Link.SentResults()
+	}
 	if !h.copiesLog {
 		h.forgetLog(r, min(b.sent(), b.refilled))
 	}

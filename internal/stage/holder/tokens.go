@@ -21,6 +21,8 @@ func (h *Holder) sendTokens(o *owner, generation uint64, b *binding, known int) 
 	switch {
 	case known < b.prompt:
 		return
+	case h.isLast() && known-1 < b.oldEnd():
+		return
 	case h.isLast() && !h.config.Spec.Inexact: // an inexact model's rebuild may have given others than the history has
 		t = b.outputTokens(known)
 	case h.config.Stage == 0 || h.config.Spec.Inexact:
@@ -29,6 +31,7 @@ func (h *Holder) sendTokens(o *owner, generation uint64, b *binding, known int) 
 	}
 	if len(t.Tokens) > 0 {
 		h.sendTranscript(o, generation, &t, known)
+		o.link.SentResults()
 	}
 }
 

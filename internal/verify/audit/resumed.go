@@ -64,7 +64,7 @@ type relic struct {
 	workedAt clock.Time // see lastWork
 	// It was its stage's current binding from crowned until replaced.
 	crowned, replaced clock.Time
-	stepped           int32
+	stepped, received int32
 	failed            bool
 	heir              uint64
 	// spoiled is its holder's word for a failure, which an owner that has gone or ended the generation cannot record.
@@ -130,8 +130,8 @@ func (c *Checker) remainsOf(g *generation) *remains {
 			stage: b.stage, number: b.number, instance: b.instance, reigned: b.current != never && b.after == nil && b.lost == never,
 			began: began, freed: b.wasFreed, stepped: b.stepped(), failed: c.failed(g, b, undelivered), heir: b.heir, spoiled: b.spoiled,
 			dropped: b.dropped, forsaken: g.forsaken(b), resume: int32(b.resume), produced: b.reach(record.Produced, never), handedOver: b.after != nil && b.lost == never,
-			evicted: g.batch && b.cause == record.GivenUp && b.reignsLast(),
-			had:     max(b.reach(record.Produced, never), b.reach(record.Copied, never), b.reach(record.Reused, never)),
+			received: b.reach(record.Accepted, never), evicted: g.batch && b.cause == record.GivenUp && b.reignsLast(),
+			had: max(b.reach(record.Produced, never), b.reach(record.Copied, never), b.reach(record.Reused, never)),
 		})
 	}
 	return r

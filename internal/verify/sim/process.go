@@ -133,7 +133,7 @@ func (w *world) startStage(replica, stage int, address string, incoming bool) *p
 	config := p.holderConfig()
 	config.Sample = p.takeSample()
 	p.holder = holder.New(config, p.newScheduler)
-	p.machine, p.court = p.holder, jury.New(jury.Config{KeepsResults: p.holder.KeepsResults})
+	p.machine, p.court = p.holder, jury.New(jury.Config{Stage: p.holder})
 	p.begin(incoming)
 	return p
 }

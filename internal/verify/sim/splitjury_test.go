@@ -5,13 +5,14 @@ import (
 	"time"
 )
 
-// A stream's stages and its gateway lose the rest. The gateway restarts as a guest, and the stages join it with
-// their state, while the directory gives their names to successors. One of them pauses on the way.
+// A stream's stages and its gateway lose the rest. The gateway becomes a guest, in half of the runs by a restart. The
+// stages join it with their state unless they wait for heirs, while the directory gives their names to successors.
+// One of them pauses on the way.
 func TestGuestsThatKeptTheirStateMeetTheirSuccessors(t *testing.T) {
 	t.Parallel()
 	met := 0
-	for seed := range uint64(36) {
-		s := withJuries(t, seed, 3)
+	for seed := range uint64(72) {
+		s := withJuries(t, seed%36, 3)
 		for range 6 {
 			s.resumable(300)
 		}
@@ -19,8 +20,11 @@ func TestGuestsThatKeptTheirStateMeetTheirSuccessors(t *testing.T) {
 		gateway, stages := c.stream.gateway, []*process{s.at(c, 0), s.at(c, 1), s.at(c, 2)}
 		victim := oneOf(s.random, stages...)
 		instance, began := victim.links.Instance(), s.now
-		s.crash(gateway, betweenTurns, false, false)
-		heal := s.partFrom(append(stages, s.restart(gateway))...)
+		if seed < 36 {
+			s.crash(gateway, betweenTurns, false, false)
+			gateway = s.restart(gateway)
+		}
+		heal := s.partFrom(append(stages, gateway)...)
 		for _, p := range stages {
 			s.startStage(p.info.Replica, p.info.Stage, "", false)
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/cells"
-	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -196,32 +195,6 @@ func TestStagesThatLoseTheirJuriesServeGatewaysThatHaveTheDirectory(t *testing.T
 	}
 	s.expectAllToFinishWithin(5 * time.Second)
 	s.expect(s.finish().RedoneSteps == 0, "measured: a step ran twice")
-}
-
-// Nobody on that side can know of the successor.
-func TestKnownAGuestDeliversAResultOfItsOldEpoch(t *testing.T) {
-	t.Parallel()
-	s := withJuries(t, 1, 3, replicas(1), oneStage)
-	c := s.resumable(300)
-	gateway, stage := c.stream.gateway, s.at(c, 0)
-	steps := s.count(record.Stepped, stage)
-	s.await("a step", func() bool { return s.count(record.Stepped, stage) > steps })
-	c.hangUp(time.Minute)
-	s.crash(gateway, betweenTurns, false, false)
-	heal := s.partFrom(stage)
-	s.await("a successor", s.rival(stage).hasItsName)
-	s.expect(stage.guest == nil, "the stage is a guest too soon")
-	heal()
-	c.via = s.restart(gateway)
-	s.partFrom(stage, c.via)
-	s.await("the gateway", c.via.admits)
-	c.connect()
-	s.awaitClients()
-	delivered := 0
-	if c.err == nil && s.count(record.Rebuilt, stage) == 0 {
-		delivered++
-	}
-	known.Fails(t, "guest-delivers-old-epochs-result", atMost("streams that went on from the old epoch's results", delivered, 0))
 }
 
 // longestLapse returns how long any of some processes has no lease, in the next five seconds.

@@ -1,0 +1,90 @@
+package holder
+
+import (
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file is for a stage that has lost its lease, and goes on as a guest with its state. Its old name may have a
+// new holder, so it delivers nothing that it computed under that name. See journal/results-of-an-old-epoch.md.
+//
+// Most streams do not notice, since their readers have had every such result. A later reader that lacks some gets
+// them from a refill. A result that nobody has accepted can be neither sent nor computed again, so its stream fails.
+
+// oldResults are a binding's outputs from before the holder became a guest.
+type oldResults struct {
+	end int
+	// accepted is how many of them some reader is known to have had.
+	accepted int
+}
+
+// LeaveEpoch is called just before the holder takes a guest's name.
+func (h *Holder) LeaveEpoch(now clock.Time) {
+	for _, b := range h.refilling {
+		h.endRefill(b, now) // the next Tick begins it again
+	}
+	for _, b := range h.bindings {
+		b.leaveEpoch()
+	}
+	for _, list := range [][]remnant{h.remnants.cut, h.remnants.finished} {
+		for _, r := range list {
+			r.leaveEpoch()
+		}
+	}
+}
+
+func (b *binding) leaveEpoch() {
+	end := b.ran.length
+	if b.role == wire.Current {
+		end = b.begun()
+	}
+	if end > 0 {
+		b.old = &oldResults{end, b.ran.delivered}
+		b.withholds()
+	}
+	if b.drafts != nil {
+		b.drafts.held.out = b.drafts.held.out[:0]
+	}
+}
+
+// oldEnd is the first output that the binding may send.
+func (b *binding) oldEnd() int {
+	if b.old == nil {
+		return 0
+	}
+	return b.old.end
+}
+
+// withholds reports whether the binding has an old result that no reader is known to have had.
+func (b *binding) withholds() bool {
+	old := b.old
+	if old == nil || old.accepted >= old.end {
+		return false
+	}
+	old.accepted = max(old.accepted, b.surelyDelivered(), b.resume, b.service.read)
+	if b.known > b.prompt { // a token is made of all earlier outputs
+		old.accepted = max(old.accepted, b.known-1)
+	}
+	for _, f := range b.feeds {
+		if !f.copying {
+			old.accepted = max(old.accepted, f.has)
+		}
+	}
+	return old.accepted < old.end
+}
+
+// lacksOld reports whether a reader must not be sent the log from where it is. An owner skips all before its first token.
+func (h *Holder) lacksOld(b *binding, f *feed) bool {
+	if h.isLast() {
+		return max(f.Next(), b.firstToken()) < b.oldEnd()
+	}
+	return f.Next() < b.oldEnd()
+}
+
+// refillEnd is the first output that a reader can have from the log, and not only from a refill.
+func (h *Holder) refillEnd(b *binding) int {
+	if h.isLast() {
+		return h.logStart(b)
+	}
+	return max(h.logStart(b), b.oldEnd())
+}

@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/record"
+)
+
+// In all of these, nobody on the stages' side of a cut can know of their successors. The checker judges what they deliver.
+
+func TestARestartedGatewayGetsNoResultOfAnOldEpoch(t *testing.T) {
+	t.Parallel()
+	s := withJuries(t, 1, 3, replicas(1), oneStage)
+	c := s.resumable(300)
+	gateway, stage := c.stream.gateway, s.at(c, 0)
+	steps := s.count(record.Stepped, stage)
+	s.await("a step", func() bool { return s.count(record.Stepped, stage) > steps })
+	c.hangUp(time.Minute)
+	s.crash(gateway, betweenTurns, false, false)
+	began, heal := s.now, s.partFrom(stage)
+	s.await("a successor", s.rival(stage).hasItsName)
+	s.expect(stage.guest == nil, "the stage is a guest too soon")
+	heal()
+	c.via = s.restart(gateway)
+	heal = s.partFrom(stage, c.via)
+	steps = s.count(record.Stepped, stage)
+	s.await("the gateway", c.via.admits)
+	s.expect(s.count(record.Stepped, stage) == steps && !stage.holder.KeepsResults(), "measured: it serves with its old results")
+	c.connect()
+	s.awaitClients()
+	heal()
+	s.reportCut(began, anyStage)
+	s.verdict()
+}
+
+// splitWithOneGateway cuts the only replica and one gateway off. Spares take the stages' names, and the stages go on as guests.
+func (s *script) splitWithOneGateway(host *process) (stages []*process, heal func()) {
+	s.t.Helper()
+	stages = s.stagesWhere(func(*process) bool { return true })
+	inside := func(p *process) bool { // with any successor at a stage's address
+		return p == host || slices.ContainsFunc(stages, func(stage *process) bool { return stage.address == p.address })
+	}
+	s.directory.cuts = []*directoryCut{{inside}}
+	began, mend := s.now, s.network.partition(&cut{blocks: func(from, to *process) bool { return inside(from) != inside(to) }})
+	for _, p := range stages {
+		s.rival(p)
+	}
+	s.await("guests that have successors", func() bool {
+		return !slices.ContainsFunc(stages, func(p *process) bool {
+			named := s.directory.leases[p.name]
+			return p.guest == nil || named == nil || named.holder == p
+		})
+	})
+	return stages, func() {
+		s.directory.cuts = nil
+		mend()
+		s.reportCut(began, anyStage)
+	}
+}
+
+func TestGuestsGoOnWithTheStreamsWhoseResultsWereDelivered(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		s := withJuries(t, seed, 3, replicas(1))
+		host := s.gateway()
+		for range 6 {
+			c := s.newClient(s.upTo(time.Second), 20, 400)
+			c.via, c.request.Resumable = host, false
+		}
+		s.runFor(1500 * time.Millisecond)
+		_, heal := s.splitWithOneGateway(host)
+		s.awaitClients()
+		heal()
+		s.verdict()
+		s.expect(countFailed(s.clients)+s.stepsAgain() == 0, "measured: seed %d: a stream has failed, or a step ran again", seed)
+	}
+}
+
+func TestAGuestWithholdsAResultThatNobodyHasAccepted(t *testing.T) {
+	t.Parallel()
+	failed := 0
+	for seed := range uint64(12) {
+		s := withJuries(t, seed, 3, replicas(1))
+		c := s.resumable(300)
+		s.runFor(time.Second + s.upTo(100*time.Millisecond))
+		lost := c.stream.gateway
+		c.hangUp(time.Hour)
+		s.crash(lost, betweenTurns, false, false)
+		c.via = s.liveGateways()[0]
+		s.restart(lost)
+		_, heal := s.splitWithOneGateway(c.via)
+		s.await("the gateway", c.via.admits)
+		c.connect()
+		s.awaitClients()
+		heal()
+		s.verdict()
+		failed += countFailed(s.clients)
+		s.expect(s.stepsAgain() == 0, "measured: seed %d: %d steps ran again", seed, s.stepsAgain())
+	}
+	if measured(t, "%d streams had such a result", failed); failed == 0 {
+		t.Error("want some")
+	}
+}
+
+func TestAGuestComputesOldOutputsAgainForANewReader(t *testing.T) {
+	t.Parallel()
+	for lost := 1; lost < 3; lost++ {
+		s := withJuries(t, 1, 3, replicas(1))
+		c := s.newClient(0, 20, 600)
+		c.via, c.request.Resumable = s.gateway(), false
+		s.awaitTokens(c, 10)
+		stages, heal := s.splitWithOneGateway(c.via)
+		s.awaitTokens(c, len(c.request.Seen)+20)
+		s.crash(stages[lost], betweenTurns, false, false)
+		s.restart(stages[lost])
+		s.awaitRightAnswer(c)
+		s.expect(s.count(record.Rebuilt, stages[lost-1]) > 0, "measured: stage %d sent its old log", lost-1)
+		heal()
+		s.verdict()
+	}
+}
