@@ -73,10 +73,10 @@ func (b *binding) withholds() bool {
 	return old.accepted < old.end
 }
 
-// lacksOld reports whether a reader must not be sent the log from where it is. An owner skips all before its first token.
+// lacksOld reports whether a reader must not be sent the log from where it is. An owner only compares the tokens that it has.
 func (h *Holder) lacksOld(b *binding, f *feed) bool {
 	if h.isLast() {
-		return max(f.Next(), b.firstToken()) < b.oldEnd()
+		return max(f.Next(), b.notedFrom) < b.oldEnd()
 	}
 	return f.Next() < b.oldEnd()
 }

@@ -35,8 +35,8 @@ func (t *trial) checkGuests() {
 	}
 }
 
-// firstNeeded is the first position that a reader takes from its source. An owner skips those before its first token,
-// and a binding only compares those that it had for an earlier generation.
+// firstNeeded is the first position that a reader takes from its source. It only compares those that it has already,
+// as an owner has its history, and a binding the inputs of an earlier generation.
 func (t *trial) firstNeeded(b *binding) (first int32) {
 	if b.isOwner() {
 		return int32(t.prompt - 1)
