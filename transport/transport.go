@@ -92,6 +92,12 @@ type Buffered interface {
 	HasFrame() bool
 }
 
+// Peeking is a Conn that can tell a silent peer from a late reader. A node that is busy then finds a failure as soon as one that is idle.
+type Peeking interface {
+	// Drained reports whether Receive is waiting, and nothing has arrived for it. Any goroutine may call it.
+	Drained() bool
+}
+
 // Gathering is a Conn that can send a frame from two slices. A node then need not copy bulk data to put a header before it.
 type Gathering interface {
 	// SendSplit is Send for the frames heads[i] followed by tails[i].

@@ -107,6 +107,9 @@ func (t *Table) SetName(name Identity, leaseEnd, now clock.Time) {
 
 // Renew extends the lease of the present name.
 func (t *Table) Renew(leaseEnd, now clock.Time) {
+	if !t.Leased(now) {
+		t.unleasedAt = now
+	}
 	if leaseEnd > t.leaseEnd {
 		t.leaseEnd, t.renewedAt = leaseEnd, now
 	}
@@ -129,6 +132,9 @@ func (t *Table) SinceRenewal(now clock.Time) time.Duration { return now - t.rene
 
 // LeasedFor is how long this process has been running with a lease that never lapsed.
 func (t *Table) LeasedFor(now clock.Time) time.Duration { return now - max(t.unleasedAt, t.awakeAt) }
+
+// LeasedSince is when the lease last lapsed, whether or not this process has been running since.
+func (t *Table) LeasedSince() clock.Time { return t.unleasedAt }
 
 // Sessions returns the number of sessions.
 func (t *Table) Sessions() int { return len(t.sessions) }

@@ -114,6 +114,16 @@ func (w *network) QueueWait(id link.ConnID) time.Duration {
 	return 0
 }
 
+// Peek implements link.Peeker.
+func (w *network) Peek(id link.ConnID) link.Backlog {
+	if c := w.conns[id]; c != nil {
+		if wire, ok := c.wire.(transport.Peeking); ok {
+			return link.BacklogIf(!wire.Drained())
+		}
+	}
+	return link.UnknownBacklog
+}
+
 func (w *network) Close(id link.ConnID) {
 	c := w.conns[id]
 	if c == nil {

@@ -22,6 +22,7 @@ func (quietLink) FieldBytes(bool) int              { return 0 }
 func (quietLink) Revoked() bool                    { return false }
 func (quietLink) PermitEnd() clock.Time            { return 0 }
 func (quietLink) Silence(clock.Time) time.Duration { return 0 }
+func (quietLink) QuietSince() clock.Time           { return clock.Never }
 func (quietLink) Session() *link.Session           { return nil }
 
 // newFleet returns a detector with a whole replica on each machine.

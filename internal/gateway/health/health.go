@@ -53,6 +53,7 @@ type Link interface {
 	Revoked() bool
 	PermitEnd() clock.Time
 	Silence(now clock.Time) time.Duration
+	QuietSince() clock.Time
 	// Session may return nil.
 	Session() *link.Session
 }
@@ -96,8 +97,9 @@ type Holder struct {
 	permit, answerTime time.Duration
 	heartbeat          heartbeat
 	quickest           time.Duration // see Queueing
+	reportSentAt       clock.Time    // see noteHearing
 	silence
-	// unanswered is how long a heartbeat or an answer has been due while the gateway was awake. A report does
+	// unanswered is how long a heartbeat or an answer has been due while the gateway would have heard it. A report does
 	// not end that if the holder has not got the poll.
 	unanswered                        time.Duration
 	deadLinks                         []*deadLink // that it reports
@@ -170,6 +172,7 @@ type Detector struct {
 	judgedAt          clock.Time
 	heardByLook       clock.Time // the latest report before judgedAt
 	touch             touch
+	hearing           hearing
 	anyone, elsewhere contact    // with any machine, and with any but the gateway's own
 	candidatesAt      clock.Time // see pollCandidates
 	wantsCandidates   bool
@@ -251,6 +254,7 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	d.noteStrain(h, now)
 	d.noteLinks(h, now)
 	d.noteMeeting(h, now)
+	d.noteHearing(h)
 	h.HeardAt, h.domain.heardAt, h.domain.lastHeard = now, now, h
 	if s := h.Link.Session(); s == nil || s.Waiting(now) <= 2*d.Permit(h) { // contact goes both ways
 		d.noteContact(&d.anyone, now)

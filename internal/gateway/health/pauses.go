@@ -54,7 +54,7 @@ func (d *Detector) mayPause(h *Holder) (silence time.Duration) {
 		return 0
 	}
 	if d.machines && h.domain.heardAt < h.suspectedAt {
-		headStart := max(h.Link.Silence(d.judgedAt)-(d.judgedAt-h.domain.heardAt), 0) // its neighbours were heard later
+		headStart := max(h.silent(d.judgedAt)-(d.judgedAt-h.domain.heardAt), 0) // its neighbours were heard later
 		silence = min(headStart, slowestBeat(d.Permit(h))) + d.config.Permit*3/2
 	}
 	if more := pauseTail * h.domain.pauses.lately(h.suspectedAt); more >= d.config.Permit/wakingLooks {

@@ -8,7 +8,7 @@ import (
 )
 
 // This file judges silence. A holder loses its work once a heartbeat or an answer has been due for its
-// answerTime, counted only while the gateway was awake to hear an answer, and witnesses cannot reach
+// answerTime, counted only while the gateway would have heard one (see hearing.go), and witnesses cannot reach
 // it either. If they can, one carries its link. If that fails, or there are none, it has cutTime.
 
 const (
@@ -43,6 +43,9 @@ type silence struct {
 	polls       int
 	silentFor   time.Duration // see Delay
 	waitedFor   Wait
+	// At the latest look, it was known to have sent nothing for provenSilent, or what it had sent was unread.
+	provenSilent time.Duration
+	unread       bool
 	absence
 }
 
@@ -95,11 +98,15 @@ func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 		return false
 	}
 	// What a permit leaves after a heartbeat is due is cut into four: a poll follows each of the first three.
-	permit, overdue := d.Permit(h), h.Link.Silence(now)
+	permit, due := d.Permit(h), time.Duration(0)
 	step := (permit - slowestBeat(permit)) / (retries + 1)
 	if running && (!h.suspect || !awaited) { // being given work does not clear a suspect
-		overdue -= d.beatDue(h)
+		due = d.beatDue(h)
 	}
+	if d.listen(h, due+step, now); h.unread {
+		return h.suspect
+	}
+	overdue := h.silent(now) - due
 	if overdue <= step {
 		if h.suspect && h.Link.Session().HeardSince(h.suspectedAt) {
 			d.noteReturn(h, now)
@@ -108,7 +115,8 @@ func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 		return false
 	}
 	// Half a step is for a holder that wakes to send its answer.
-	h.unanswered = min(h.unanswered+min(now-d.judgedAt, permit/wakingLooks), overdue-step/2)
+	looked := h.unanswered + min(now-d.judgedAt, permit/wakingLooks)
+	h.unanswered = min(max(looked, h.provenSilent-d.beatDue(h)*time.Duration(min(h.Link.Running(), 1))-step/2), overdue-step/2)
 	watched := h.Link.Bound() || !h.bystander
 	if watched && h.polls < retries && now-h.polledAt >= step {
 		h.Poll, h.wanted, h.polledAt = h.Poll || running, !running, now

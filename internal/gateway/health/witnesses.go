@@ -175,7 +175,7 @@ func (d *Detector) questionDue(h *Holder, now clock.Time) bool {
 			return false
 		}
 	}
-	return h.Link.Silence(now)+permit >= d.timeout(h) && d.witnesses(h).last > max(q.freshAt, q.askedAt)
+	return h.silent(now)+permit >= d.timeout(h) && d.witnesses(h).last > max(q.freshAt, q.askedAt)
 }
 
 // askWitnesses draws lots among those that are furthest from the suspect.

@@ -12,6 +12,9 @@ import (
 // Their streams are about to resume here, and would each wait for a verdict on holders that this gateway has never used.
 // So all of the zone's holders are judged at once.
 
+// silentMachines is how many late ones make a zone silent.
+const silentMachines = 2
+
 // zone is the machines that name one.
 type zone struct {
 	machines []*domain
@@ -39,17 +42,45 @@ func (d *Detector) groupZones() {
 func (d *Detector) judgeZones(now clock.Time) {
 	for _, z := range d.zones {
 		late, was := z.lateMachines(), z.silent
-		z.silent = late > 1
+		z.silent = late >= silentMachines
+		if d.watched > 0 && len(z.machines) >= silentMachines && d.links.Leased(now) {
+			d.watchZone(z, now)
+		}
 		for _, m := range z.machines {
 			switch {
 			case z.silent && !was:
 				d.questionNeighbours(m.holders[0], now)
+				for _, h := range m.holders { // all at once, since a resume waits for the last
+					h.Poll = h.Poll || h.wanted && h.inUse()
+				}
 			case late == 1 && m.lastHeard != nil && !slices.ContainsFunc(m.holders, (*Holder).owesNews):
 				d.pollBystanders(now, m.lastHeard) // or nothing would show whether it is lost too
 			}
 		}
 	}
 }
+
+// watchZone polls a zone in which the gateway runs little or nothing, so that two of its machines always owe news.
+// Otherwise its loss would go unnoticed until the resumes came, and those would be bound to its holders.
+func (d *Detector) watchZone(z *zone, now clock.Time) {
+	lacking := silentMachines
+	for _, m := range z.machines {
+		if slices.ContainsFunc(m.holders, (*Holder).isWatched) {
+			lacking--
+		}
+	}
+	for _, m := range z.machines {
+		h := m.lastHeard
+		if lacking <= 0 || h == nil || h.Delisted || h.Foreign || !h.inUse() || slices.ContainsFunc(m.holders, (*Holder).isWatched) {
+			continue
+		}
+		if lacking--; now-h.HeardAt >= d.Permit(h)/4 {
+			h.Poll, h.bystander = true, true
+		}
+	}
+}
+
+func (h *Holder) isWatched() bool { return h.inUse() && h.owesNews() }
 
 func (h *Holder) owesNews() bool { return h.Link.Running() > 0 || h.Link.Awaited() }
 

@@ -99,6 +99,14 @@ func (p *Peer) Silence(now clock.Time) time.Duration {
 	return min(max(p.link.Silence(now), p.link.Unleased(now)), now-p.watchedAt)
 }
 
+// QuietSince is the time since which news has been due and no frame has been read, or [clock.Never] if none is due.
+func (p *Peer) QuietSince() clock.Time {
+	if !p.held {
+		return clock.Never
+	}
+	return max(p.link.HeardAt(), p.watchedAt)
+}
+
 // watch keeps the link connected for as long as news is due over it.
 func (p *Peer) watch(now clock.Time) {
 	switch due := p.link != nil && (p.running > 0 || p.awaited); {

@@ -112,8 +112,8 @@ type Gateway struct {
 	tickedAt, tickAt clock.Time
 	surveyedAt       clock.Time
 	searchesDue      clock.Time
-	restUntil        clock.Time // see Ticked
-	revoking         bool       // health advised that at the latest look
+	rest             rest
+	revoking         bool // health advised that at the latest look
 	exposed          int
 	effort           Effort
 }
@@ -198,13 +198,21 @@ func (s *Gateway) Deadline() clock.Time {
 	return min(s.lookAt(), s.Owner.Deadline(), s.Relay.Deadline())
 }
 
-func (s *Gateway) lookAt() clock.Time { return max(s.tickAt, s.restUntil) }
+func (s *Gateway) lookAt() clock.Time { return max(s.tickAt, s.rest.lookAt) }
+
+// rest has the earliest times for the next look, and for going through a troubled holder's work again with no news.
+type rest struct {
+	lookAt, revisitAt clock.Time
+	took              time.Duration // the latest look
+}
 
 // Ticked tells how long a Tick took, so that looks at the holders leave most of the time to their answers.
-// Otherwise a look that outlasts its period would follow every message, and keep the gateway late.
+// Otherwise a look that outlasts its period would follow every message, and keep the gateway late. But one look
+// that has moved much work must not put off the next, which is quick, and which other verdicts wait for.
 func (s *Gateway) Ticked(began, ended clock.Time) {
 	if s.tickedAt == began {
-		s.restUntil = ended + min(2*(ended-began), longestRest)
+		p, took := &s.rest, min(ended-began, longestRest/2)
+		p.lookAt, p.revisitAt, p.took = ended+2*min(took, p.took), max(p.revisitAt, ended+2*took), took
 	}
 }
 

@@ -72,7 +72,7 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 		return
 	}
 	// While an answer is late the gateway looks far more often than it could reconcile all this work.
-	if seen := (standing{h.Verdict, p.Revoked(), h.LikelyLost()}); seen != l.standing || now-l.reconciledAt >= tickEvery {
+	if seen := (standing{h.Verdict, p.Revoked(), h.LikelyLost()}); seen != l.standing || now >= max(l.reconciledAt+tickEvery, s.rest.revisitAt) {
 		l.standing, l.reconciledAt = seen, now
 		for _, b := range p.Bindings() {
 			s.noteChange(b.Generation())

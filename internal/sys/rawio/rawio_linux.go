@@ -96,6 +96,13 @@ func Unsent(fd uintptr) int {
 	return bytes
 }
 
+// Arrived reports whether a socket has bytes to read.
+func Arrived(fd uintptr) bool {
+	var next [1]byte
+	n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&next)), 1, unix.MSG_PEEK, 0, 0)
+	return errno == 0 && n > 0
+}
+
 // Unread reports whether the peer of a Unix socket has yet to read something that was written to it.
 func Unread(fd uintptr) bool {
 	bytes, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)

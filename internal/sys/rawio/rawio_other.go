@@ -11,6 +11,13 @@ import (
 // Read takes what a socket has, into a buffer that is not empty.
 func Read(fd uintptr, buffer []byte) (int, error) { return unix.Read(int(fd), buffer) }
 
+// Arrived reports whether a socket has bytes to read.
+func Arrived(fd uintptr) bool {
+	var next [1]byte
+	n, _, err := unix.Recvfrom(int(fd), next[:], unix.MSG_PEEK)
+	return err == nil && n > 0
+}
+
 // Write gives a socket as much of data as it will take.
 func Write(fd uintptr, data []byte) (int, error) { return unix.Write(int(fd), data) }
 

@@ -283,6 +283,14 @@ func (s *sockets) QueueWait(id link.ConnID) time.Duration {
 	return wait
 }
 
+// Peek cannot tell for a process with no host, so that transports which cannot are tried too.
+func (s *sockets) Peek(id link.ConnID) link.Backlog {
+	if e := s.ends[id]; e != nil && e.pipe != nil {
+		return link.BacklogIf(e.pipe.arrived.Len() > 0)
+	}
+	return link.UnknownBacklog
+}
+
 func (s *sockets) Close(id link.ConnID) {
 	if e := s.ends[id]; e != nil {
 		delete(s.ends, id)

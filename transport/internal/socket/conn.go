@@ -43,6 +43,7 @@ type conn struct {
 	ringIn  ringReader
 	tryRead func(fd uintptr) bool // bound once, so that a read allocates nothing
 	readErr error
+	reader  reader
 }
 
 func newConn(socket net.Conn) *conn {
@@ -191,6 +192,14 @@ func (c *conn) QueueWait() (wait time.Duration) {
 	return wait
 }
 
+// Drained implements transport.Peeking.
+func (c *conn) Drained() (drained bool) {
+	if c.raw != nil {
+		_ = c.raw.Control(func(fd uintptr) { drained = c.reader.drained(fd) }) // a closed socket has its end to report
+	}
+	return drained
+}
+
 // fill waits for more bytes, or sets readErr.
 func (c *conn) fill() {
 	if c.tls == nil {
@@ -212,7 +221,7 @@ func (c *conn) fill() {
 // edge-triggered and hides which event woke it, so a close that arrived with the last bytes would
 // otherwise never be seen.
 func (c *conn) readSocket(fd uintptr) bool {
-	n, err := rawio.Read(fd, c.inbox.space())
+	n, err := c.reader.read(fd, c.inbox.space())
 	switch {
 	case err == syscall.EAGAIN: //nolint:errorlint // A bare Errno, on the hot path.
 		c.inbox.rest()

@@ -6,8 +6,6 @@ import (
 	"os"
 	"sync"
 	"syscall"
-
-	"fernhollow.example/baton/internal/sys/rawio"
 )
 
 // recordBatch is how many bytes of TLS records share one system call.
@@ -19,6 +17,7 @@ type records struct {
 	net.Conn
 	raw    syscall.RawConn
 	outbox *outbox
+	reader *reader
 
 	mu       sync.Mutex // the receiver writes too, such as an alert
 	gathered *[]byte    // nil unless writes wait for flush
@@ -33,7 +32,7 @@ type records struct {
 }
 
 func newRecords(c *conn) *records {
-	r := &records{Conn: c.socket, raw: c.raw, outbox: &c.outbox}
+	r := &records{Conn: c.socket, raw: c.raw, outbox: &c.outbox, reader: &c.reader}
 	r.tryRead = r.readSocket
 	return r
 }
@@ -97,7 +96,7 @@ func (r *records) readSocket(fd uintptr) bool {
 		r.ahead = getBuffer(recordBatch)
 		space = *r.ahead
 	}
-	n, err := rawio.Read(fd, space)
+	n, err := r.reader.read(fd, space)
 	n = max(n, 0)
 	r.backlog, r.readErr = n == len(space), nil
 	if r.ahead != nil {
