@@ -155,8 +155,8 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 		// The first loss may be what holds the answer up. Only the packets that came behind it show that.
 		h.noteLoss(now)
 	}
-	if q := h.inquiry; q.suspect == h && h.InSilentZone() {
-		q.acceptLateMisses()
+	if h.InSilentZone() || h.provenSilent >= d.beatDue(h)+d.answerTime(h) {
+		h.inquiry.acceptLateMisses()
 	}
 	h.inquiry.needed = h.inquiry.dialsNeeded()
 	if d.outdated(h, now) && d.lacks(h, now) == forNothing {

@@ -59,8 +59,8 @@ func (q *inquiry) finding() link.Finding {
 	return link.Unanswered
 }
 
-// acceptLateMisses is for a zone that is silent. The work that it has left makes the survivors late, and no load
-// silences some machines wholly while others answer.
+// acceptLateMisses is for a silence that the witnesses' delay cannot explain. That is a whole zone's, since no load silences
+// some machines wholly while others answer, or one throughout which other machines' heartbeats came through.
 func (q *inquiry) acceptLateMisses() {
 	for _, question := range q.questions {
 		if question.MissedLate {

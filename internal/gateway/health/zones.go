@@ -75,7 +75,7 @@ func (d *Detector) watchZone(z *zone, now clock.Time) {
 			continue
 		}
 		if lacking--; now-h.HeardAt >= d.Permit(h)/4 {
-			h.Poll, h.bystander = true, true
+			h.Poll = true
 		}
 	}
 }

@@ -214,7 +214,8 @@ func (o *Owner) evict(p *Peer, now clock.Time) []*Binding {
 		p.fencedAt = now
 		facts := []any{"stage", p.Address.Name, "because", p.reason, "generations", p.running}
 		if p.reason == stoppedAnswering {
-			facts = append(facts, "silent", p.silence.Lasted.Round(time.Millisecond), "waited_for", p.silence.WaitedFor)
+			facts = append(facts, "silent", p.silence.Lasted.Round(time.Millisecond), "waited_for", p.silence.WaitedFor,
+				"suspected_after", p.silence.Suspected.Round(time.Millisecond))
 		}
 		o.config.Logger.Warn("taking work back from a stage", facts...)
 	}

@@ -11,7 +11,7 @@ var healthMutants = []policyMutant{
 		{"gateway/health/witnesses.go", "reset := ", "reset := false && "},
 	}},
 	{"late misses in a silent zone", "TestLateWitnessesStillBringAVerdict", []patch{
-		{"gateway/health/silence.go", "q.acceptLateMisses()", ""},
+		{"gateway/health/silence.go", "h.inquiry.acceptLateMisses()", ""},
 	}},
 	{"late misses for resumes", "TestLateWitnessesStillBringAVerdict", []patch{
 		{"gateway/health/absence.go", " && !q.MissedLate", ""},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"testing"
+	"time"
 
 	"fernhollow.example/baton/key"
 )
@@ -37,6 +38,42 @@ func TestOnlyTLSHidesFrames(t *testing.T) {
 		if hidden := string(wire[headerBytes:]) != "a private prompt"; hidden != config.TLS {
 			t.Errorf("with TLS %v the wire has %q", config.TLS, wire)
 		}
+	}
+}
+
+func TestAConnectionIsDrainedOnlyWhileItsReaderWaits(t *testing.T) {
+	for _, config := range []Config{{}, {Key: key.Generate(), TLS: true}} {
+		a, b := newServer(t, config).connect(t, New(config))
+		frames := make(chan error)
+		receive := func() {
+			_, err := b.Receive()
+			frames <- err
+		}
+		go receive()
+		for deadline := time.Now().Add(time.Minute); !b.Drained(); time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("with TLS %v, a reader that waits has not drained it", config.TLS)
+			}
+		}
+		must(t, a.Send([]byte("a heartbeat")))
+		must(t, <-frames)
+		if b.Drained() {
+			t.Errorf("with TLS %v, it is drained while a frame is being handled", config.TLS)
+		}
+	}
+}
+
+func TestBytesInTheKernelAreNotDrained(t *testing.T) {
+	a, b := newServer(t, Config{}).connect(t, New(Config{}))
+	b.reader.waits.Store(true) // as for a reader that has yet to get a core
+	must(t, a.Send([]byte("a heartbeat")))
+	for deadline := time.Now().Add(time.Minute); b.Drained(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("it is drained")
+		}
+	}
+	if frame, err := b.Receive(); string(frame) != "a heartbeat" {
+		t.Errorf("then it has %q and %v", frame, err)
 	}
 }
 

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// A gateway that is busy finds a loss about as soon as one that is idle, and takes no healthy stage for lost.
+
+// keepBusy has a host run for only a moment between stops of some length, as a gateway's lock does under a crowd.
+func (r *replay) keepBusy(h *host, stop time.Duration) {
+	r.stopHost(h, stop)
+	if r.elapsed() < r.file.Duration.duration() {
+		r.after(stop+3*time.Millisecond, func() { r.keepBusy(h, stop) })
+	}
+}
+
+// timeToGiveUp plays a workload of one gateway, and returns how long that took to give up all that the fault hit.
+// It fails if any other stage was given up.
+func timeToGiveUp(t *testing.T, r *replay) (took time.Duration) {
+	t.Helper()
+	var look func()
+	look = func() {
+		f, left := r.fired[0], 0
+		for _, h := range r.fronts[0].process.owner.Holders() {
+			hit := slices.ContainsFunc(f.victims, func(p *process) bool { return p.name == h.Name })
+			if givenUp := h.State == "unreachable"; givenUp && !hit {
+				t.Fatalf("%s was given up", h.Name)
+			} else if hit && !givenUp {
+				left++
+			}
+		}
+		if took = r.elapsed() - f.at; left > 0 && r.elapsed() < r.file.Duration.duration() {
+			r.after(time.Millisecond, look)
+		}
+	}
+	r.at(r.file.Faults[0].At+0.001, look)
+	r.run()
+	return took
+}
+
+func TestABusyGatewayFindsALossAFewLooksLater(t *testing.T) {
+	for _, target := range []string{"zone", "machine"} {
+		for _, stop := range []time.Duration{40 * time.Millisecond, 80 * time.Millisecond, 200 * time.Millisecond} {
+			t.Run(fmt.Sprint(target, "/", stop), func(t *testing.T) {
+				t.Parallel()
+				for seed := range uint64(3) {
+					file := zonedWorkload(6, faultPlan{Do: "power-loss", Target: target})
+					stageShapes["sixteen"](file)
+					file.Seed, file.Duration, file.Faults[0].At = file.Seed+seed, 4, 3
+					r := newReplay(file, replayOptions{trace: tracer()})
+					r.costs.ofLock = true
+					r.at(3.05, func() { r.keepBusy(r.gatewayHosts[0], stop) })
+					took := timeToGiveUp(t, r)
+					if measured(t, "seed %d: it took %.0f ms", seed, ms(took)); took > 175*time.Millisecond+3*stop {
+						t.Error("want the usual time and at most three stops")
+					}
+				}
+			})
+		}
+	}
+}
+
+// The zone's gateways are lost with it, so its stages' streams are about to resume here.
+func TestAGatewayFindsTheLossOfAZoneThatItDoesNotUse(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		file := zonedWorkload(15, faultPlan{Do: "power-loss", Target: "zone"})
+		file.Cluster.Replicas, file.Cluster.Gateways, file.Cluster.Machines.Layout = 120, 1, "packed"
+		file.Seed, file.Duration, file.Traffic[0].Streams, file.Traffic[0].Output = file.Seed+seed, 6, 1, lengths{1000, 0, 1000}
+		r := newReplay(file, replayOptions{trace: tracer()})
+		took := timeToGiveUp(t, r)
+		if measured(t, "seed %d: it took %.0f ms, with %v stages in use", seed, ms(took), r.evictions()); took > 230*time.Millisecond {
+			t.Error("want at most 230 ms")
+		}
+	}
+}
