@@ -169,7 +169,7 @@ type Detector struct {
 	machines   bool    // the domains are machines
 
 	watched           int // holders that run the gateway's work
-	judgedAt          clock.Time
+	judgedAt, dueAt   clock.Time
 	heardByLook       clock.Time // the latest report before judgedAt
 	touch             touch
 	hearing           hearing
@@ -284,6 +284,7 @@ func (d *Detector) Judge(now clock.Time) (late bool) {
 	d.watched, d.judgedAt, d.heardByLook = watched, now, d.anyone.last
 	d.watchProbations(now)
 	d.countStrain(now)
+	d.dueAt = clock.Never
 	for _, h := range d.holders {
 		d.judgeSilence(h, now)
 	}

@@ -15,6 +15,8 @@ const (
 	pauseMemory, maxPause = 5 * time.Second, 800 * time.Millisecond
 	// A machine gets pauseTail times as long as it has lately been paused in all.
 	pauseTail = 3
+	// wakeTime is for a machine to send its reports once its pause has ended.
+	wakeTime = 2 * time.Millisecond
 )
 
 // pauses is a fading sum of a machine's.
@@ -48,17 +50,29 @@ func (d *Detector) noteQueue(h *Holder, now clock.Time) {
 // mayPause is for how long a suspect may only be pausing. Machines pause one by one, so that does not explain a silent zone.
 //
 // A host's pause stops the whole machine, and is far commoner than a loss of power. So a machine that is
-// silent by itself gets half a permit more than a process whose neighbours are heard.
+// silent by itself may pause for a quarter of a permit more than a process whose neighbours are heard.
 func (d *Detector) mayPause(h *Holder) (silence time.Duration) {
 	if h.InSilentZone() {
 		return 0
 	}
 	if d.machines && h.domain.heardAt < h.suspectedAt {
 		headStart := max(h.silent(d.judgedAt)-(d.judgedAt-h.domain.heardAt), 0) // its neighbours were heard later
-		silence = min(headStart, slowestBeat(d.Permit(h))) + d.config.Permit*3/2
+		silence = min(headStart, slowestBeat(d.Permit(h))) + d.beforePause(h.domain) + d.config.Permit*5/4
 	}
 	if more := pauseTail * h.domain.pauses.lately(h.suspectedAt); more >= d.config.Permit/wakingLooks {
 		return max(silence, min(d.beatDue(h)+d.answerTime(h)+more, cutTime))
 	}
 	return silence
+}
+
+// beforePause is for how long a silent machine may have gone on running after its last report: until the next was due.
+// If its holders all report together that is a whole heartbeat, of which only a part is allowed for.
+func (d *Detector) beforePause(m *domain) time.Duration {
+	gap := d.config.Permit / 4
+	for _, h := range m.holders {
+		if h.Link.Running() > 0 || h.down && h.suspectedAt > m.heardAt {
+			gap = min(gap, max(h.HeardAt+d.beatDue(h)-m.heardAt, 0))
+		}
+	}
+	return gap + wakeTime
 }

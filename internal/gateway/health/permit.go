@@ -15,7 +15,7 @@ const (
 	// the gateway's work. Heartbeats then take about a twentieth of a core at either end.
 	permitPerProcess, permitPerWatched = 8 * time.Millisecond, time.Millisecond
 	// mostBeats come in one permit.
-	mostBeats = 6
+	mostBeats = 12
 )
 
 // Permit is the length of a holder's permits, which is chosen at each of its reports.

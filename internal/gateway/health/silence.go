@@ -165,6 +165,7 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 	wait := d.lacks(h, now)
 	h.Revoke, h.likelyLost = wait == forNothing, d.likelyLost(h, now)
 	h.noteWait(wait, now)
+	d.dueAt = min(d.dueAt, d.endOf(wait, h, now))
 	if h.Revoke {
 		d.noteRevoke(h, now)
 	}

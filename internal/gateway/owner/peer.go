@@ -10,6 +10,9 @@ import (
 	"fernhollow.example/baton/internal/wire"
 )
 
+// mostRenewals are sent in the time of one permit. Heartbeats may come more often, to show a silence sooner.
+const mostRenewals = 8
+
 // Terms are the parts of a permit that are a matter of policy. See wire.Permit.
 type Terms struct {
 	Permit, ReportEvery time.Duration
@@ -30,7 +33,8 @@ type Peer struct {
 	departure
 	link     *link.Session
 	permit   permit
-	reason   string // why the permit is revoked
+	renewAt  clock.Time // no report brings a new permit before then
+	reason   string     // why the permit is revoked
 	silence  Silence
 	fencedAt clock.Time // when it last lost running work
 	died     bool       // the process seems to have ended
@@ -137,7 +141,7 @@ func (o *Owner) takeReport(p *Peer, m *wire.Report, now clock.Time) {
 		o.noteEvicted(p, false, now)
 		o.config.Policy.Heard(p, m, now)
 	}
-	if p.running > 0 {
+	if p.running > 0 && now >= p.renewAt {
 		o.grant(p, now)
 	}
 	o.followDeparture(p, m, now)
@@ -146,6 +150,7 @@ func (o *Owner) takeReport(p *Peer, m *wire.Report, now clock.Time) {
 func (o *Owner) grant(p *Peer, now clock.Time) {
 	terms := o.config.Policy.Terms(p)
 	if p.permit.extend(now + terms.Permit) {
+		p.renewAt = now + terms.Permit/mostRenewals
 		o.sendPermit(p, terms, p.link.Translate(p.permit.until), false, now)
 	}
 }

@@ -1,6 +1,8 @@
 package steer
 
 import (
+	"time"
+
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -30,7 +32,7 @@ func (s *Gateway) lookAtHolders(now clock.Time) {
 	s.tickedAt = now
 	switch {
 	case late:
-		s.tickAt = now + lateTickEvery
+		s.tickAt = min(now+lateTickEvery, max(s.health.DueAt(), now+time.Millisecond))
 	case s.Live() > 0 || s.Name() == "":
 		s.tickAt = now + tickEvery
 	default:

@@ -20,9 +20,9 @@ var stageShapes = map[string]func(*workload){
 }
 
 func TestASilentMachineIsGivenUpLittleOverAPermitLater(t *testing.T) {
+	const within = 165 * time.Millisecond
 	for name, shape := range stageShapes {
-		// One that is silent by itself may be paused by its host.
-		for target, within := range map[string]time.Duration{"zone": 175 * time.Millisecond, "machine": 195 * time.Millisecond} {
+		for _, target := range []string{"zone", "machine"} {
 			t.Run(name+"/"+target, func(t *testing.T) {
 				t.Parallel()
 				for seed := range uint64(4) {
