@@ -15,6 +15,8 @@ const (
 	pauseMemory, maxPause = 5 * time.Second, 800 * time.Millisecond
 	// A machine gets pauseTail times as long as it has lately been paused in all.
 	pauseTail = 3
+	// A host that stops a machine often will soon stop it for long. One that withheld all its CPU would earn it withheldPermits.
+	withheldPermits = 6
 	// wakeTime is for a machine to send its reports once its pause has ended.
 	wakeTime = 2 * time.Millisecond
 )
@@ -58,6 +60,7 @@ func (d *Detector) mayPause(h *Holder) (silence time.Duration) {
 	if d.machines && h.domain.heardAt < h.suspectedAt {
 		headStart := max(h.silent(d.judgedAt)-(d.judgedAt-h.domain.heardAt), 0) // its neighbours were heard later
 		silence = min(headStart, slowestBeat(d.Permit(h))) + d.beforePause(h.domain) + d.config.Permit*5/4
+		silence += time.Duration(h.domain.withheld.lately(h.domain.heardAt) * withheldPermits * float64(d.config.Permit))
 	}
 	if more := pauseTail * h.domain.pauses.lately(h.suspectedAt); more >= d.config.Permit/wakingLooks {
 		return max(silence, min(d.beatDue(h)+d.answerTime(h)+more, cutTime))
