@@ -154,7 +154,8 @@ type Bind struct {
 	Returns bool
 	// Newest means that the client has just resumed, so a binding of any other generation with the Tag will do.
 	// With Seeking, the holder declines unless that is a current one of Earlier, and has not handed back.
-	Newest, Seeking bool
+	// With OrStandby, a standby of Earlier will do too, since no new input comes until all holders have been asked.
+	Newest, Seeking, OrStandby bool
 	// Keys name the history's chunks, of which the holder may have the first ones stored.
 	Keys      []Key
 	Isolation Isolation
@@ -185,7 +186,7 @@ func (m *Bind) fields(c *codec.Codec) {
 	}
 	c.Bool(&m.Stored)
 	notes := m.NoteBytes > 0
-	c.Flags(&m.Urgent, &m.Returns, &m.Newest, &m.Seeking, &m.Resumes, &notes)
+	c.Flags(&m.Urgent, &m.Returns, &m.Newest, &m.Seeking, &m.Resumes, &notes, &m.OrStandby)
 	if m.Returns {
 		c.Duration(&m.Waited)
 	}
@@ -311,6 +312,8 @@ func (m *SendCache) fields(c *codec.Codec) {
 type Seal struct {
 	Pair
 	At int
+	// Drafts is the end of the drafts that the owner has accepted. The reader counts their inputs as consumed.
+	Drafts int
 	// Number tells the answer from that to an earlier Seal, since which the reader may have read on.
 	Number int
 }
@@ -319,6 +322,7 @@ func (*Seal) kind() uint8 { return kindSeal }
 func (m *Seal) fields(c *codec.Codec) {
 	m.Pair.fields(c)
 	c.Count(&m.At)
+	c.Count(&m.Drafts)
 	c.Count(&m.Number)
 }
 

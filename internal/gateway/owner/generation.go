@@ -10,6 +10,7 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/internal/wire/flow"
@@ -111,6 +112,8 @@ type Whereabouts struct {
 	Build uint32
 	// Makers are the holders that its tokens may rest on, beside those that run it.
 	Makers wire.Makers
+	// Scope is the owner's, or zero if that is not known.
+	Scope roster.Scope
 }
 
 // NamesHolders is false if no state is known of.
@@ -160,6 +163,7 @@ type Generation struct {
 	rest        *rest        // nil while it has a client
 	in          flow.Inlet   // from the last stage
 	inSum       uint32
+	drafts      drafts
 	tainted     bool // a maker that it has just gained is convicted
 	slots       []slot
 	progressAt  clock.Time
@@ -323,7 +327,9 @@ func (o *Owner) announceRoute(g *Generation) {
 	for stage, slot := range g.slots {
 		route[stage] = slot.current.peer.Address.Identity
 	}
-	g.sink.Routed(g.whereabouts(), route)
+	where := g.whereabouts()
+	where.Scope = o.scope
+	g.sink.Routed(where, route)
 }
 
 func (g *Generation) whereabouts() Whereabouts {
@@ -428,6 +434,7 @@ func (o *Owner) unroute(g *Generation, ending record.Ending, leaves wire.Unbind,
 	g.in.Seal(&o.coder)
 	o.byID.Delete(g.id)
 	g.id, g.held, g.transcripts, leaves.Delivered = 0, 0, nil, g.in.Cursor
+	g.drafts = drafts{}
 	var standbys []uint32
 	isTurn := len(leaves.Keys) > 0 && !leaves.Preempted
 	// Backwards, so that all stages have the turn before the first tells other owners of it.

@@ -38,10 +38,11 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 	// What a binding computed before it handed back is read to the end, so that no step is redone.
 	// But if it has no state and has delivered it all, its reader's heir would have it recompute that log.
 	at := 0
-	if old.phase == yielded && (!g.slots[stage].stateless || old.final > g.in.Cursor) {
+	if old.phase == yielded && (!g.slots[stage].stateless || old.final > g.in.Cursor) && !o.leavesNoResult(old) {
 		at = old.final
 	}
-	order.Resume, done = old.resume, true
+	g.drafts.sealedAt = g.Length()
+	order.Resume, done = max(old.resume, g.drafts.accepted), true
 	if spare.source == old.id {
 		copyAt := at
 		if old.abrupt {
@@ -58,7 +59,7 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 			return order, false
 		}
 		g.in.Seal(&o.coder)
-		order.Consumed = wire.Mark{Length: g.in.Cursor, Sum: g.inSum}
+		order.Consumed = g.consumed()
 	} else {
 		next := &g.slots[stage+1]
 		// A reader that has handed back leaves the rest of this log to its heir. If there is no rest, it is
@@ -86,13 +87,20 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 	return order, done
 }
 
+// leavesNoResult reports whether a binding that is left in haste has only outputs that the next stage had used before its
+// own move. That stage's heir then catches up from this one's, and not from a holder that may be slow to answer.
+func (o *Owner) leavesNoResult(old *Binding) bool {
+	g, next := old.generation, old.stage+1
+	return old.abrupt && next < len(g.slots) && old.final <= g.Current(next).resume && wire.CopiesLog(o.config.Spec, old.stage)
+}
+
 // seal sends a Seal unless that is done already, and reports whether the reader has answered.
 func (o *Owner) seal(reader, source *Binding, at int, now clock.Time) bool {
 	if reader.sealed != nil && reader.sealed.Source == source.id {
 		return true
 	}
 	if last := reader.seal; last.Source != source.id || last.At != at {
-		reader.seal = wire.Seal{Pair: wire.Pair{Reader: reader.id, Source: source.id}, At: at, Number: last.Number + 1}
+		reader.seal = wire.Seal{Pair: wire.Pair{Reader: reader.id, Source: source.id}, At: at, Drafts: reader.generation.drafts.accepted, Number: last.Number + 1}
 		o.send(reader.peer, new(reader.seal), now)
 	}
 	return false
