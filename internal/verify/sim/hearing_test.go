@@ -77,3 +77,22 @@ func TestAGatewayFindsTheLossOfAZoneThatItDoesNotUse(t *testing.T) {
 		}
 	}
 }
+
+// Its short stops are too short to count as pauses. The last would cost a machine whose host is calm its work.
+func TestAMachineWhoseHostWithholdsItsCPUGetsTimeForALongerPause(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		file := zonedWorkload(6, faultPlan{})
+		file.Faults, file.Seed, file.Duration = nil, file.Seed+seed, 5
+		r := newReplay(file, replayOptions{trace: tracer()})
+		for _, h := range r.stageHosts { // all of them, so that none is left for being slow
+			for i := range 25 {
+				r.at(3+seconds(i)*0.04, func() { r.stopHost(h, 20*time.Millisecond) })
+			}
+		}
+		r.at(4, func() { r.stopHost(r.stageHosts[0], 210*time.Millisecond) })
+		if r.run(); r.evictions() > 0 {
+			t.Errorf("measured: seed %d: %v stages lost their work", seed, r.evictions())
+		}
+	}
+}

@@ -23,7 +23,7 @@ var healthMutants = []policyMutant{
 		{"gateway/health/silence.go", "d.reviewPermit(h)", ""},
 	}},
 	{"streams before copies", "TestStreamsGoOnBeforeTheirStandbysAreMadeAgain", []patch{
-		{"gateway/steer/copies.go", "!s.recovering() && ", ""},
+		{"gateway/steer/copies.go", "mayWait && s.recovering()", "false"},
 	}},
 	{"a replacement that was lost too", "TestARebuildLeavesAMachineThatWasLostToo", []patch{
 		{"gateway/health/silence.go", "h.suspect && h.HeardAt < other.suspectedAt", "false"},
@@ -133,6 +133,15 @@ var healthMutants = []policyMutant{
 	}},
 	{"cheap heartbeats", "TestASilentMachineIsGivenUpLittleOverAPermitLater", []patch{
 		{"gateway/health/permit.go", "h.Report.Cores > 0 {", "false {"},
+	}},
+	{"a silence that others' heartbeats prove", "TestABusyGatewayFindsALossAFewLooksLater", []patch{
+		{"gateway/health/health.go", "d.noteHearing(h)", ""},
+	}},
+	{"a watch on every zone", "TestAGatewayFindsTheLossOfAZoneThatItDoesNotUse", []patch{
+		{"gateway/health/zones.go", "d.watchZone(z, now)", ""},
+	}},
+	{"a longer pause for a machine that stalls", "TestAMachineWhoseHostWithholdsItsCPUGetsTimeForALongerPause", []patch{
+		{"gateway/health/pauses.go", "withheldPermits = 6", "withheldPermits = 0"},
 	}},
 	{"a record of pauses", "TestAMachineThatHasLatelyPausedGetsTimeForALongerPause", []patch{
 		{"gateway/health/strain.go", "d.notePause(h, now)", ""},
