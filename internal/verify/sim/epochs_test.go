@@ -121,3 +121,22 @@ func TestAGuestComputesOldOutputsAgainForANewReader(t *testing.T) {
 		s.verdict()
 	}
 }
+
+// A cut holds the last stage's token up until that stage is a guest, and its name has a successor.
+func TestAResultThatIsStillOnItsWayDoesNotOutlastItsEpoch(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		s := withJuries(t, seed, 3, replicas(1), oneStage)
+		c := s.newClient(0, 20, 600)
+		c.via, c.request.Resumable = s.gateway(), false
+		s.awaitTokens(c, 10)
+		stage := s.at(c, 0)
+		s.after(time.Second, func() {
+			s.after(stage.links.LeaseLeft(stage.clock())-120*time.Millisecond, func() { s.after(400*time.Millisecond, s.block(stage, c.via)) })
+		})
+		_, heal := s.splitWithOneGateway(c.via)
+		s.awaitClients()
+		heal()
+		s.verdict()
+	}
+}

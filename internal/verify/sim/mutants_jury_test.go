@@ -93,10 +93,40 @@ var juryMutants = []policyMutant{
 		{"jury/tenure.go", "lapsed := now >= t.end;", "lapsed := false;"},
 	}},
 	{"answering for a juror that has exited", "TestAWholeClusterServesAgainAsSoonAsItsLeasesHaveEnded", []patch{
-		{"jury/juror.go", "return since + mark.Lease", "return max(since, clock.Never)"},
+		{"jury/juror.go", "max(since+mark.Lease, ", "max(since, clock.Never, "},
 	}},
 	{"waiting for its vouchers", "TestNoNameIsFreedWhileAVoucherRuns", []patch{
-		{"jury/juror.go", "return since + mark.Lease", "return since"},
+		{"jury/juror.go", "max(since+mark.Lease, ", "max(since, "},
+	}},
+	{"an heir vouches", "TestStagesKeepTheirNamesThroughARestartOfAllGatewaysWithNoDirectory", []patch{
+		{"jury/heirs.go", "c.config.Claim(seat)", ""},
+	}},
+	{"a stage waits for heirs", "TestStagesKeepTheirNamesThroughARestartOfAllGatewaysWithNoDirectory", []patch{
+		{"jury/heirs.go", "return !slices.Contains(jurors, host.ID) && ", "return false && "},
+	}},
+	{"an heir keeps its seat's acknowledgements", "TestAnHeirKeepsItsPredecessorsWord", []patch{
+		{"jury/heirs.go", "j.refused[key] = now", "_ = key"},
+	}},
+	{"and its reports", "TestAnHeirKeepsItsPredecessorsWord", []patch{
+		{"jury/heirs.go", " && (only == 0 || only == incarnation)", " && only|incarnation != 0"},
+	}},
+	{"an heir acknowledges after its last voucher", "TestAnHeirAcknowledgesOnlyOnceItsOwnVouchersHaveRunOut", []patch{
+		{"jury/juror.go", "max(since+mark.Lease, c.juror.byKey[mark.Key])", "since + mark.Lease"},
+	}},
+	{"and reports after it", "TestAnHeirAcknowledgesOnlyOnceItsOwnVouchersHaveRunOut", []patch{
+		{"jury/juror.go", "len(j.inherited) == 0 || ", "true || "},
+	}},
+	{"a guest withholds old results", "TestAGuestWithholdsAResultThatNobodyHasAccepted", []patch{
+		{"jury/guests.go", "c.config.Stage.LeaveEpoch(now)", ""},
+	}},
+	{"a guest refills old outputs", "TestAGuestComputesOldOutputsAgainForANewReader", []patch{
+		{"stage/holder/epochs.go", "max(h.logStart(b), b.oldEnd())", "h.logStart(b)"},
+	}},
+	{"but none that nobody has accepted", "TestAGuestWithholdsAResultThatNobodyHasAccepted", []patch{
+		{"stage/holder/refill.go", " && !b.withholds()", ""},
+	}},
+	{"results on their way end their link", "TestAResultThatIsStillOnItsWayDoesNotOutlastItsEpoch", []patch{
+		{"jury/guests.go", "c.links.DisownResults()", ""},
 	}},
 	{"keeping holders that prove their leases", "TestNoClientNoticesThatTheDirectoryIsAway", []patch{
 		{"jury/docket.go", "s.Proven(now)", "false"},
@@ -153,7 +183,7 @@ var juryMutants = []policyMutant{
 		{"gateway/steer/vacancies.go", "s.view.vacate(lost)", "_ = lost"},
 	}},
 	{"a resume from guests goes to its last owner's cell", "TestAResumeFindsTheGuestsOfAnotherCell", []patch{
-		{"gateway/steer/visits.go", "add(last.Cell())", ""},
+		{"gateway/steer/visits.go", "add((last.Cell() + distance) % c.Count())", ""},
 	}},
 	{"hearsay ends with no loss", "TestTheDirectorysReturnCostsNoHolderItsWork", []patch{
 		{"gateway/steer/introductions.go", " && !wire.Ungranted(change.Epoch)", ""}, {"gateway/steer/introductions.go", "len(l.names) == 0 && ", "false && "},
@@ -201,7 +231,7 @@ var juryMutants = []policyMutant{
 		{"jury/jury.go", "len(union(r.Awaited, r.Done)) == len(r.Done)", "len(r.Done) > 0"},
 	}},
 	{"reporting after the last voucher", "TestNoNameIsFreedWhileAVoucherRuns", []patch{
-		{"jury/juror.go", "if j.reached(end, now) {", "if j.reached(min(end, 0), now) {"}, {"jury/juror.go", " || c.docket.keepsForgotten(j.present())", ""},
+		{"jury/juror.go", " && !c.docket.keepsForgotten(j.present()) && j.reached(end, now)", ""},
 	}},
 	{"a report is final", "TestAJurorThatHasGivenItsWordVouchesNoMore", []patch{
 		{"jury/juror.go", "if j.reported && ", "if false && "},
