@@ -130,6 +130,9 @@ func (p Page) RestsOn(signatures []Signature) bool {
 	return right.Digest != 0 && backingOf(right.Digest, signatures) == right.Backing
 }
 
+// RestsOnOneMachine reports whether the right answer may be a faulty machine's.
+func (p Page) RestsOnOneMachine() bool { return p.right().Machines == 1 }
+
 // with keeps a final page as it is if the other agrees, so that later signatures are no news to anyone.
 func (p Page) with(other Page) Page {
 	joined := Page{Seed: p.Seed, Caught: p.Caught || other.Caught, Erasures: max(p.Erasures, other.Erasures)}

@@ -60,6 +60,9 @@ func (s *Gateway) setStanding(l *listing, standing wire.Standing, now clock.Time
 	switch l.conduct.standing = standing; standing {
 	case wire.KeptOut:
 		reason = fmt.Sprintf("its engine on %s disagrees with the book of answers", l.Host)
+		if page, refuted := l.conduct.refuting(s.checks.books[l.Stage].Pages); refuted && page.RestsOnOneMachine() {
+			reason += ", which only one machine has signed"
+		}
 	case wire.Convicted:
 		reason = fmt.Sprintf("its engine on %s computes other results than it should", l.Host)
 	}

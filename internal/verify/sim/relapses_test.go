@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -191,6 +192,9 @@ func TestKnownAMachineThatWasWrongAloneFromItsStartKeepsASoundOneOut(t *testing.
 			d.runFor(10 * time.Second)
 			d.joinChecked(replica, false)
 			known.Fails(t, "lone-signer-bars-sound-machine", atMost("sound machines that are out", len(d.out()), 0))
+			for _, h := range d.gateway().owner.Holders() {
+				d.expect(strings.HasSuffix(h.Reason, "only one machine has signed"), "the operator is told %q", h.Reason)
+			}
 			remedy(d)
 			d.runFor(time.Minute)
 			d.expectOut()
