@@ -28,3 +28,20 @@ func TestKeptResultsHoldNoMoreThanIsCounted(t *testing.T) {
 		t.Errorf("%d results are kept, with %d bytes of inputs, and count as %d", h.Remnants(), held, h.ResultBytes())
 	}
 }
+
+// The owner had given the holder up in a long call, and no heir has run that step.
+func TestAResumeTakesOverAReplacedBindingThatIsInItsNextStep(t *testing.T) {
+	const prompt, earlier = 20, 7
+	spec := model.Spec{Stages: 2, MaxPositions: 100, ActivationBytes: 8}
+	h := New(Config{Spec: spec, Memory: 1 << 30, Logger: slog.New(slog.DiscardHandler)}, func(*Holder) Scheduler { return nil })
+	b := h.newBinding(&wire.Bind{Prompt: prompt, Known: prompt, Positions: 100})
+	b.log.Append(make([]byte, prompt*h.outBytes), prompt)
+	b.generation, b.ended.replaced = earlier, true
+	resume := &wire.Bind{Generation: earlier + 1, Earlier: earlier, Role: wire.Current, Known: prompt + 1, Seen: wire.Mark{Length: 1}}
+
+	for _, b.stepping = range []bool{false, true} {
+		if takes := h.earlierSelf(resume) == b; takes != b.stepping {
+			t.Errorf("in a step: %v; taken over: %v", b.stepping, takes)
+		}
+	}
+}

@@ -132,8 +132,8 @@ func (h *Holder) dropHollowCopies(now clock.Time) {
 
 func (b *binding) isSavedVictim() bool { return b.service.saveUntil != 0 }
 
-// isSpentVictim reports whether a binding was preempted or replaced, and a resume with a history of some length needs none of its results.
-// The generation's next launch or its heir has the state, and is the one to take over.
+// isSpentVictim reports whether a binding was preempted or replaced, and has no result that a history of some length lacks, even in
+// a call that has yet to return. A resume then takes over the generation's next launch or its heir, which has the state.
 func (b *binding) isSpentVictim(known int) bool {
-	return (b.service.saved.left || b.ended.replaced) && b.computed() < known
+	return (b.service.saved.left || b.ended.replaced) && b.begun() < known
 }
