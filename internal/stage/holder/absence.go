@@ -74,7 +74,7 @@ func (h *Holder) setAbsent(o *owner, absent bool, now clock.Time) {
 	}
 }
 
-// noteRelaunched marks the earlier instances of an owner that has no more need of them.
+// noteRelaunched takes a gateway's word that it has bound again all that it wants of its earlier instances' work.
 func (h *Holder) noteRelaunched(s *link.Session, m *wire.SendCache) {
 	for _, old := range h.owners {
 		if m.Relaunched && old.replaced && old.link.Peer().Address == s.Peer().Address {
@@ -83,13 +83,15 @@ func (h *Holder) noteRelaunched(s *link.Session, m *wire.SendCache) {
 	}
 }
 
-// endLeftStream is for a binding that only a client's resume can still want. That searches, so a drain can hand its results on.
+// endLeftStream retires a binding whose gateway will not come back for it. Its client's resume asks every holder,
+// so a drain may hand its results to a peer.
 func (h *Holder) endLeftStream(b *binding, now clock.Time) {
 	b.ended.cut = b.hasCursor
 	h.unbind(b, &wire.Unbind{Linger: !b.owner.absent, Finished: b.owner.absent, Delivered: b.surelyDelivered()}, now)
 }
 
-// surelyDelivered is wire.Unbind.Delivered, as far as the holder can tell. A token is made of all earlier outputs.
+// surelyDelivered is wire.Unbind.Delivered, as far as the holder can tell. If its last input is a generated token,
+// all its earlier outputs have passed every stage.
 func (b *binding) surelyDelivered() int {
 	if b.in.Cursor > b.known {
 		return b.in.Cursor - 1
@@ -117,7 +119,7 @@ func (h *Holder) keepOnlyResults(o *owner, now clock.Time) {
 		if !b.stateless {
 			h.handBack(b, now)
 		}
-		if b.stateless && b.in.Cursor > b.known && !h.isLast() { // its last input is a token, made of all earlier outputs
+		if b.stateless && b.in.Cursor > b.known && !h.isLast() { // its last input is a generated token, so all its earlier outputs have been delivered
 			h.forgetLog(b, min(b.in.Cursor-1, b.log.Len()))
 		}
 		if !b.life.dropped() {

@@ -14,7 +14,7 @@ func (h *Holder) accountFor(o *owner, passed time.Duration, now clock.Time) {
 	if h.config.Audit == nil {
 		return
 	}
-	// Heartbeats can be more frequent than these looks. Every look would then pass for a pause, and hide a cut.
+	// It is called at most every checkEvery. Measured against a quicker heartbeat, each of those gaps would pass for a pause.
 	every := max(o.reportEvery, checkEvery)
 	beat := o.heartbeat // what it reads as it wakes may end its bindings, and slow its reports
 	if o.heartbeat = 0; o.live > 0 {

@@ -91,7 +91,7 @@ func (h *Holder) evictBatch(bytes int64, now clock.Time) {
 // passedOn is how many outputs the next stage has had. Only a rebuild would read them again.
 func (b *binding) passedOn() int {
 	passed := max(b.service.passed, b.service.read)
-	if b.in.Cursor > b.known { // its last input is a token, made of all earlier outputs
+	if b.in.Cursor > b.known { // its last input is a generated token, so all its earlier outputs have been delivered
 		passed = max(passed, b.in.Cursor-1)
 	}
 	return min(passed, b.log.Len())
@@ -115,8 +115,8 @@ func (h *Holder) unsentBatchBytes() (bytes int64) {
 	return bytes
 }
 
-// lendUnused frees the claims of higher tiers that have long had no input. They may be waiting at an earlier
-// stage, for the room of batch outputs that must pass this one. Their first input takes the memory back.
+// lendUnused lets batch work have the memory that higher tiers have claimed here and long not used. Such a request may be
+// waiting at an earlier stage for memory that batch outputs fill until they have passed this one. Its first input takes it back.
 func (h *Holder) lendUnused(bytes int64, now clock.Time) {
 	for _, b := range h.bindings {
 		if h.free() >= bytes {

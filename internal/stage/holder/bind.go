@@ -21,11 +21,11 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		return nil
 	}
 	b := h.earlierSelf(m)
-	if m.Seeking && !b.isSought(m) { // another may have got further
+	if m.Seeking && !b.isSought(m) { // the search must go on, since another holder may have got further
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Missing})
 		return nil
 	}
-	if b == nil && m.Earlier == m.Generation { // a binding that has handed back was to become a copy
+	if b == nil && m.Earlier == m.Generation { // the owner wanted to keep its old binding as a standby, and that has gone
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Missing})
 		return nil
 	}
@@ -58,7 +58,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		if b.role == wire.Current && !m.Newest { // or else its search has asked
 			h.sendTokens(o, b.generation, b, b.known)
 		}
-		if !hasRoom && !b.stateless { // it delivers them, and its heir only rebuilds
+		if !hasRoom && !b.stateless { // it stays only to deliver its results, and an heir then rebuilds the state
 			h.handBack(b, now)
 		}
 	} else {
@@ -67,7 +67,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		h.assign(b, o, m, now)
 		h.startFromStore(b, m, now)
 	}
-	if b.role != wire.Copying && !b.stateless { // a standby lends nothing, and would hide a binding that does
+	if b.role != wire.Copying && !b.stateless { // no prompt can share a standby's prefix, and it would hide a binding whose prefix can be shared
 		// Only the prompt's keys are sure to name what it has: a resume may bring another history than was computed.
 		b.indexed = h.cache.running.Add(b, wire.PromptKeys(h.config.Spec, m.Keys, b.prompt))
 	}

@@ -110,8 +110,8 @@ func (h *Holder) measureCPU(now clock.Time) {
 	}
 }
 
-// crowded reports whether a holder that owners have left would queue again if they came back. Its own
-// brief turns say little, since they find the gaps that a hog leaves.
+// crowded reports whether a holder that owners have left would wait for a core again if they came back.
+// Its own waits say little while it is idle, since short work fits into the gaps that a busy neighbour leaves.
 func (h *Holder) crowded(now clock.Time) bool {
 	m := &h.cpu
 	before := m.idle
@@ -136,8 +136,8 @@ func (h *Holder) sampleTime() time.Duration {
 	return sampleTime
 }
 
-// canaryAt is a timer that only measures, for a holder whose other timers are too few to show a shortage.
-// Any stall starts it, or a holder that measures would look worse than one that suffers as much.
+// canaryAt is a timer that only measures how late it fires, for a holder whose other timers are too few to show a shortage.
+// Any stall starts it, so that all holders on a starved machine measure, and none looks better for not looking.
 func (h *Holder) canaryAt() clock.Time {
 	switch m := &h.cpu; {
 	case h.leftIdle() && !m.stopped:

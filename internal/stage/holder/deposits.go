@@ -9,8 +9,10 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-// This file is the holder's half of custody. It leaves the results that no peer has taken with every owner, which gives them to the stage's next holder.
-// A holder first stays lingerTime for them. Staying longer would keep a successor out, and a resume can come later than any stay.
+// This file is the holder's half of custody. A holder that leaves with no peer gives its results to every gateway, and they give
+// them to the stage's next holder. Without that, a resume that came after its exit would run their steps again.
+//
+// It first stays lingerTime for resumes. Staying longer would keep its successor out, and a resume can come later than any stay.
 
 // depositPatience is how long a holder that could leave waits for an owner that takes nothing.
 const depositPatience = time.Second
@@ -119,8 +121,8 @@ func (h *Holder) sendDeposit(p parcel, owners ...*owner) {
 	}
 }
 
-// depositForRoom is for a running generation that lacks some bytes, and would fail before the results expired.
-// Their share of the memory goes only to one that runs alone, and so could get it in no other way.
+// depositForRoom moves old results to the gateways, for a running generation that lacks some bytes and would fail before they expired.
+// Results keep their lateShare of the memory, unless that generation is the only one, and so can preempt no other.
 func (h *Holder) depositForRoom(needy *binding, bytes int64, now clock.Time) {
 	wanted := func() bool {
 		return h.free() < bytes && (h.remnants.bytes > h.capacity()/lateShare || h.stats.Live == 1)

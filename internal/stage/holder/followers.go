@@ -17,8 +17,8 @@ import (
 // maxLetdowns is how many stalled leaders a binding waits for. A stream that is running waits for fewer.
 const maxLetdowns, maxLetdownsOfStream = 6, 2
 
-// following is a binding's wait for the first wanted positions of its leader. With none, it waits for its
-// reader, and wanted is a guess.
+// following is a binding's wait until its leader has computed the first wanted positions. A binding with no leader
+// waits for its reader to say where it begins, and wanted is then a guess.
 type following struct {
 	leader           *binding
 	wanted, letdowns int
@@ -94,7 +94,7 @@ func (h *Holder) mayFollow(b, leader *binding, length int, now clock.Time) bool 
 		return false
 	case leader.residence.cold():
 		return leader.residence != crowdedOut && h.mayLoadUpTo(h.takenBytes()+h.bytesOf(leader, max(leader.expected, leader.computed())))
-	case isNew && leader.computed() == 0 && bySeniority(b, leader) < 0: // it may be following this one at another stage
+	case isNew && leader.computed() == 0 && bySeniority(b, leader) < 0: // at another stage the younger may be following this one, and each would wait for the other
 		return false
 	case isNew && leader.target-leader.computed() > 2*b.prompt: // short prompts go first
 		return false

@@ -26,7 +26,7 @@ func (h *Holder) handBack(b *binding, now clock.Time) {
 
 // serveOnlyLog does what follows when a current binding has abandoned its state.
 func (h *Holder) serveOnlyLog(b *binding, now clock.Time) {
-	b.yield = min(b.yield, yieldAsked) // or its owner would wait for a copy of the state
+	b.yield = min(b.yield, yieldAsked) // so that it yields again: its owner may be waiting for a copy of the state
 	if h.verify(b, now) {              // a reader may be waiting for outputs that only the store had
 		h.finishYield(b)
 	}

@@ -8,12 +8,15 @@ import (
 	"fernhollow.example/baton/internal/wire"
 )
 
-// This file is for a stream that comes to its earlier results only as an heir: a resume that could not reach them at first,
-// or a generation whose owner had given this holder up.
+// This file hands back results that a holder has kept while its stream went on without it.
 //
-// They are taken over when the spare becomes current, and no sooner: a spare may be dropped at any time, and they would go with it.
+// Say that holder A has computed position 100 when it freezes. The stream goes to B, and B is lost before it gets that far.
+// A has woken by then, and becomes the heir. No token stands for position 100, so A's spare would compute it again, beside
+// the result. Instead the old binding takes the spare's place. That happens only as the spare becomes current: until then the
+// owner may drop it at any time, and the results would go with it.
 
-// keptForReturn returns the binding with such results for a stream that has been preempted since, or nil. That names no earlier generation.
+// keptForReturn returns the binding with such results for a stream that was preempted at B and returns here, or nil.
+// Its Bind names no earlier generation, so it is found by when the stream was accepted.
 func (h *Holder) keptForReturn(m *wire.Bind) *binding {
 	if !m.Returns || !m.Resumes && !m.HasCursor || m.Role != wire.Current {
 		return nil

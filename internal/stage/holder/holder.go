@@ -2,6 +2,15 @@
 // its driver takes a [Job] from Next, runs it, and hands it to Finish. A [Scheduler] chooses
 // what goes into each job.
 //
+// Its words:
+//
+//   - An owner is the gateway that steers a generation. A binding is one generation's use of this holder: see states.go.
+//   - A binding reads its inputs from a source, which is the stage before. Its readers read its log of outputs.
+//   - A current binding runs the steps. A spare is ready to replace it, as a standby that is sent copies of its
+//     state, or by a rebuild. A spare that has replaced it is its heir.
+//   - A result is the output of a step. It must outlast its state for as long as a resume could need it, or the step would run twice.
+//   - A victim is a binding that is being preempted. It returns as a new launch of its generation.
+//
 // Its invariants:
 //
 //   - A binding computes each position once, in order.

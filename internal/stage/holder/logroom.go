@@ -35,7 +35,7 @@ func (h *Holder) dispensable(b *binding) int {
 	case b.role != wire.Current || b.consumed.Length > 0:
 		return b.log.Len()
 	}
-	return max(b.sent(), b.logEnd-h.logRoom(b)) // which had been sent when it got that room, perhaps to a reader that is gone
+	return max(b.sent(), b.logEnd-h.logRoom(b)) // the second was sent before the log grew to logEnd, perhaps to a reader that has gone since
 }
 
 // makeLogRoom reports whether a binding's log has room for more outputs, and finds some if it can.

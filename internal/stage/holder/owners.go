@@ -104,7 +104,7 @@ func (h *Holder) dropAll(o *owner, now clock.Time) {
 		}
 		switch runs := b.role == wire.Current && b.refills == nil; {
 		case runs && !o.absent && !o.link.Ended(): // its heir may be here too: see heirs.go
-			spent := !b.replaying() && b.computed() >= b.prompt // or else a resume can use all that it has
+			spent := !b.replaying() && b.computed() >= b.prompt // otherwise it has results that no token stands for, and a resume must not pass it over
 			h.unbind(b, &wire.Unbind{Linger: true, Replaced: spent, Delivered: b.surelyDelivered()}, now)
 		case runs && b.hasCursor:
 			h.endLeftStream(b, now)

@@ -70,7 +70,7 @@ func (h *Holder) takePassed(m *wire.Passed) {
 	}
 }
 
-// withoutParted strikes out the makers that have nothing left to answer for.
+// withoutParted leaves out the makers that passed a last check as they drained, and so can never be convicted.
 func (h *Holder) withoutParted(makers wire.Makers) wire.Makers {
 	return slices.DeleteFunc(slices.Clone(makers), func(maker uint32) bool { return h.judgement.parted.HasAny(maker) })
 }
@@ -88,7 +88,8 @@ func (h *Holder) runsAt(b *binding) uint64 {
 	return h.links.Instance()
 }
 
-// forgetDoubted makes way for a binding's own chunk, if it could not have used the stored one. That may never pass.
+// forgetDoubted drops a stored chunk that a binding could not use for want of a check by its maker. That check may
+// never come, so the binding's own chunk takes its name.
 func (h *Holder) forgetDoubted(b *binding, key wire.Key, end int) {
 	if c := h.store.Named(key); c != nil && !h.trusts(b, c) && !slices.Equal(c.Doubts.Below(end), b.doubts.Below(end)) {
 		h.store.Forget(c)

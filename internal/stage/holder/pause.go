@@ -11,7 +11,8 @@ import (
 
 // This file brings a generation to rest for its owner, which is about to preempt it. See wire.Pause.
 
-// pause also counts the binding as leaving. Another stage may have asked for that, and this one then needs no victim of its own.
+// pause stops a binding's steps at a position, and counts its memory as soon to be free. If another stage asked for
+// the preemption, this one then need not choose a victim of its own.
 func (h *Holder) pause(b *binding, m *wire.Pause, now clock.Time) {
 	s := &b.service
 	s.paused, s.stopAt, s.askedAt, h.memory.retry = !m.Over, math.MaxInt, cmp.Or(s.askedAt, now), true

@@ -45,7 +45,7 @@ func (h *Holder) grantMemory(now clock.Time) {
 		case h.claim(b, b.needs(), now):
 			h.stopWaiting(b, now)
 		case !h.makeWay(b, bytes, now):
-			if !h.isStalled(b, now) || b.room == 0 { // or else they could have its own memory
+			if !h.isStalled(b, now) || b.room == 0 { // if it is stalled, younger ones might get room by preempting it
 				unmet = bytes
 			}
 			if m.overdue == nil && h.isOverdue(b, bytes, now) {
@@ -155,7 +155,8 @@ func (h *Holder) makeWay(b *binding, bytes int64, now clock.Time) bool {
 	return len(victims) > 0
 }
 
-// reofferRebuilds is for work that the scheduler put last before memory ran short. Returning streams would pass it for ever.
+// reofferRebuilds has the scheduler rank again the rebuilds that have long been at the back of its queue.
+// While memory is short, preempted streams keep returning, and would go ahead of them for ever.
 func (h *Holder) reofferRebuilds(now clock.Time) {
 	for _, b := range h.bindings {
 		if b.turn.offered() && now-b.queuedAt > stalledAfter && h.workOf(b) == Rebuild {
@@ -175,7 +176,7 @@ func (h *Holder) preempt(b *binding, rival time.Duration, now clock.Time) {
 		h.shedOnceSaved(b, now)
 	case b.refills != nil:
 		h.handBack(b, now)
-	case b.room == 0: // it has only chunks that no disk has taken, and would come back for them
+	case b.room == 0: // its memory is all chunks that no disk has taken, and a preemption would keep those for its return
 		h.handBack(b, now)
 	case b.service.askedAt == 0:
 		h.askToLeave(b, rival, now)

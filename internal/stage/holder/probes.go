@@ -91,7 +91,7 @@ func (h *Holder) beginDueCheck(now clock.Time) {
 	if now < h.checkDueAt() {
 		return
 	}
-	// An idle engine gets a check whatever it owes. Its price may be from a slow time, and no request wants it.
+	// An idle engine gets a check even if checks have had their share. They may have been timed in a slow spell, and no request waits.
 	if now >= p.calledAt+maxIdle {
 		if p.calledAt = now; len(h.job.bindings) > 0 && now < h.checkDueAt() { // it is in a long call
 			return

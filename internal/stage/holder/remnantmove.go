@@ -169,7 +169,7 @@ func (k *keeping) answered(m *wire.Inherited, now clock.Time) {
 }
 
 // awaitsResume reports whether a holder that is leaving must stay for results that a resume could find nowhere else.
-// With no heir, its stage may be down until it has left. So it then stays beyond lingerTime only for a stream
+// If it has no peer, its successor may be waiting for it to exit. So it then stays beyond lingerTime only for a stream
 // that was cut, and only until its drain times out.
 func (h *Holder) awaitsResume(now clock.Time) bool {
 	all := &h.remnants

@@ -56,17 +56,17 @@ type remnants struct {
 
 func (k *keeping) recent(now clock.Time) bool { return now < k.since+lingerTime }
 
-// stopWaiting counts the streams as finished that no resume has come for in lingerTime.
+// stopWaiting moves a cut stream to the finished ones if no resume has come within lingerTime. A drain may then hand it on.
 func (r *remnants) stopWaiting(now clock.Time) {
 	for ; len(r.cut) > 0 && !r.cut[0].recent(now); r.cut = r.cut[1:] {
 		r.cut[0].ended.finished, r.finished = true, append(r.finished, r.cut[0])
 	}
-	for _, old := range r.finished { // a search has found it, and its resume has gone elsewhere
+	for _, old := range r.finished { // one that a search has found counts as unfinished, until its resume has had time to come
 		old.ended.finished = old.ended.finished || now >= old.workSince+lingerTime
 	}
 }
 
-// countResults sets what a binding that is no load adds to [Holder.committed]. Nothing can free that before its time.
+// countResults sets how many bytes a binding keeps only for a resume. They count in [Holder.committed], since nothing frees them early.
 func (h *Holder) countResults(b *binding, bytes int64) {
 	h.remnants.bytes += bytes - b.resultBytes
 	b.resultBytes = bytes
@@ -100,7 +100,7 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 	if b.life.dropped() || b.life.remnant() {
 		return
 	}
-	if b.outrunsHeir() { // until now a resume could have had it as a standby
+	if b.outrunsHeir() { // with no state it is no standby any more, so it counts as the binding that ran the steps
 		b.role, b.ended.replaced, b.delivered = wire.Current, true, max(b.delivered, b.ran.delivered)
 	}
 	if now >= b.ended.until || !b.hasResults() {
@@ -136,7 +136,8 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 // ran is how far a binding had computed when it handed over, and how far its outputs had surely been delivered.
 type ran struct{ length, delivered int }
 
-// outrunsHeir reports whether a binding is a copy that ran the steps itself, and whose heir has sent it no later result.
+// outrunsHeir reports whether a binding ran steps, became a standby in a handover, and has been sent no later position since.
+// Its heir may then not have computed those positions yet, so this binding has the only results.
 func (b *binding) outrunsHeir() bool {
 	return b.role == wire.Copying && b.hasCursor && !b.ended.atRest && b.ran.length > 0 && b.computed() <= b.ran.length
 }

@@ -160,7 +160,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	job := h.longestRunning()
 	if job != nil {
 		report.Running, report.Expected = max(now-job.startedAt, 0), job.expected
-		if job.level >= wire.Apart { // a new engine has no estimate, and the patience that this earns is not for a suspect
+		if job.level >= wire.Apart { // 0 would mean a new engine, for which owners wait longer than a suspect's call should get
 			report.Expected = max(report.Expected, 1)
 		}
 	}

@@ -29,7 +29,7 @@ func (h *Holder) earlierSelf(m *wire.Bind) *binding {
 		return nil
 	case b.received() > b.computed() && (!b.yield.done() || b.stepping): // it may yet run a step, which a standby must not
 		return nil
-	case m.Source.Binding == 0 || b.computed() <= max(m.Known-1, m.Limit): // one that is ahead would protect no better
+	case m.Source.Binding == 0 || b.computed() <= max(m.Known-1, m.Limit): // a standby that is ahead of the history could not take over before the resume had caught up
 		return b
 	}
 	return nil
@@ -70,7 +70,8 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 	return best
 }
 
-// spares is how many steps a resume would not have to run again. A replaced binding may have more than its heir has rebuilt.
+// spares is how many steps a resume would not have to run again if it took the binding over.
+// That can be more for a replaced binding than for its heir, which may still be rebuilding.
 func (b *binding) spares(m *wire.Bind) int {
 	if m.Role != wire.Current {
 		return 0
@@ -105,7 +106,8 @@ func (h *Holder) locate(o *owner, m *wire.Locate, now clock.Time) {
 	h.coder.Send(o.link, &reply)
 }
 
-// answer takes what it finds from its owner, which might otherwise move it, or go on with it, before the resume's Bind comes.
+// answer tells a resume's search what the holder has of its stream. It takes the binding that it finds from the earlier
+// gateway, which might otherwise move it, or run more steps, before the resume's Bind comes.
 func (h *Holder) answer(o *owner, m *wire.Question, now clock.Time) wire.Answer {
 	answer := wire.Answer{Generation: m.Generation}
 	resume := &wire.Bind{
@@ -126,12 +128,12 @@ func (h *Holder) answer(o *owner, m *wire.Question, now clock.Time) wire.Answer 
 	if b := h.furthest(resume); b != nil {
 		answer.Role, answer.Length, answer.Stateless = b.role, b.begun(), b.stateless
 		h.cutOff(b, now)
-		for _, other := range slices.Clone(h.resumes.bindings[m.Tag]) { // the best may be from before a move, and its stream may have come back
+		for _, other := range slices.Clone(h.resumes.bindings[m.Tag]) { // the stream may have left this holder and come back, and would run on in its later binding
 			if other.acceptedAt != m.AcceptedAt && other.refills == nil {
 				h.cutOff(other, now)
 			}
 		}
-		b.ended.handedOff = b.ended.handedOff || b.role == wire.Copying // its client had only hung up
+		b.ended.handedOff = b.ended.handedOff || b.role == wire.Copying // so that its memory is kept: its earlier gateway did not know that a resume was coming
 		// A drain must not hand it on and leave, since the resume may come here.
 		if b.ended.finished = false; b.life.remnant() {
 			b.workSince = now
@@ -212,8 +214,8 @@ func (b *binding) dropInputs() {
 // replaying reports whether the binding has outputs whose inputs have yet to come again.
 func (b *binding) replaying() bool { return b.in.Cursor < b.computed() }
 
-// loadsInherited reports whether some outputs that the binding took over are still only in the store.
-// Those below its resume point are a standby's copies, which no reader waits for, and those that it found are no steps of its own.
+// loadsInherited reports whether a binding has taken over results that are still only in the store. Positions below its
+// resume point, and those from a cached prefix, are no such results: no reader waits for them, or it never ran their steps.
 func (b *binding) loadsInherited() bool {
 	return max(b.log.Len(), b.resume, b.found) < b.inherited && !b.stateless
 }

@@ -42,8 +42,8 @@ func (h *Holder) storedPrefix(keys []wire.Key) (chunks int) {
 	return chunks
 }
 
-// passNamesOn is for a resume that has taken a binding over. If that had left, it has only
-// results to give, and the resume must then be launched again to find the state.
+// passNamesOn gives a binding that a resume has taken over the names of its stream's saved chunks. If the stream had been
+// preempted here, the binding has only results left, and the resume must be launched again to load the state.
 func (h *Holder) passNamesOn(b *binding, saved savedState) {
 	if len(saved.keys) == 0 || b.role != wire.Current {
 		return

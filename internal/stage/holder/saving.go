@@ -43,7 +43,7 @@ func (h *Holder) startSave(b *binding, most int, now clock.Time) {
 	s.heldUp = spills && unwritten > 0 && (!fits || unwritten+bytes > h.buffers()/2)
 	freesMemory := b.residence == unloading || spills && b.isSavedVictim()
 	switch {
-	case s.heldUp && b.owner != nil && b.residence != unloading && h.store.Behind(now): // nothing else would end its borrower's wait
+	case s.heldUp && b.owner != nil && b.residence != unloading && h.store.Behind(now): // another prompt waits for this save, and should compute the prefix instead
 		h.stopSaving(b, now)
 	case s.heldUp:
 		h.store.Flush(now)

@@ -28,7 +28,7 @@ type service struct {
 	read         int           // the most outputs that any reader has accepted
 	told         int           // the length in the latest wire.Advanced
 	waitedBefore time.Duration // see wire.Bind.Waited
-	// The log has grown: first, last, first by a position that is new, and first by a token's. Each is 0 until then.
+	// When the log first grew, last grew, first passed what earlier launches had computed, and first got a token's position. Each is 0 until then.
 	firstAt, lastAt, gainingAt, streamingAt clock.Time
 	// prefill is how long its prompt or rebuild took. A slow link can make that far more than the engine's time.
 	prefill time.Duration
@@ -123,7 +123,8 @@ func (h *Holder) useOf(b *binding, waited time.Duration, now clock.Time) use {
 	return starting
 }
 
-// isServed reports whether a binding has worked for as long as its next return would take. A part of a prefill counts only if it would be saved.
+// isServed reports whether a binding has worked for as long as it would take to get its state back after a preemption.
+// Taking its memory sooner would leave more time spent on that than on tokens. A part of a prefill counts only if it would be saved.
 func (h *Holder) isServed(b *binding, waited time.Duration, now clock.Time) bool {
 	s := &b.service
 	since, cost := s.streamingAt, min(max(h.rebuildTime(b), s.prefill), stalledAfter)

@@ -148,8 +148,8 @@ func (h *Holder) noteReuse(b *binding, m *wire.Reused, now clock.Time) {
 	}
 }
 
-// tellFoundNothing is for a binding whose reader begins ahead of it. The owner would take the reader's
-// prefix for cached, since only of the first and last stages can it see where they began.
+// tellFoundNothing tells the owner that a middle stage computes a prompt from its start, though the next stage had it cached.
+// The owner sees only where the first and last stages begin, and would otherwise bill that prefix as cached.
 func (h *Holder) tellFoundNothing(b *binding, now clock.Time) {
 	fromNothing := b.role == wire.Current && b.resume == 0 && b.found == 0 && b.inherited == 0
 	middle := h.config.Stage > 0 && !h.isLast()

@@ -24,7 +24,8 @@ func (s stream) follows(m *wire.Bind, at clock.Time) bool {
 	return s.acceptedAt != m.AcceptedAt && at < s.at
 }
 
-// streams has a completion's newest stream by the earliest time at which each can have been accepted, and by the latest.
+// streams has a completion's newest stream. When a stream was accepted is known here only within a round trip, so it has two:
+// the newest by the earliest possible times, and by the latest.
 type streams struct {
 	surely, likely stream
 	// The likely one's generation, and the one that it names. A cursor orders two streams better than any clock.

@@ -7,8 +7,8 @@ import (
 
 // This file hands a generation's stage back to its owner, at a length that readers can then rely on.
 
-// owes reports whether a binding cannot hand back yet. Either it has inputs that an heir could not get,
-// since its source may have no log of them, or outputs that it may not release and an heir would compute again.
+// owes reports whether a binding must go on before it hands back. Either it has inputs that its source has forgotten, which an heir
+// could not get. Or it has taken over results that it may not release yet, which an heir would compute again.
 func (h *Holder) owes(b *binding) bool {
 	return !h.sourceCopiesLog && b.log.Len() < b.sourceFrom && !b.stateless || b.replaying() || b.loadsInherited()
 }
