@@ -176,6 +176,19 @@ func TestAWrongWritersPagesKeepNoSoundMachineOutOnceItHasLost(t *testing.T) {
 	d.expectService()
 }
 
+// Two sound machines outnumber the writer on a few pages, and are lost before they have signed the rest.
+func TestTheOtherPagesOfAWrongWriterThatHasLeftKeepNoSoundMachineOut(t *testing.T) {
+	d := &dispute{script: newChecked(t, 0, oneCheckedStage)}
+	wrong := d.joinChecked(0, true)
+	d.runFor(someWriting)
+	d.kill(wrong)
+	d.kill(d.joinChecked(1, false), d.joinChecked(2, false))
+	d.sound = []*process{d.joinChecked(3, false)}
+	d.runFor(2 * someWriting)
+	d.expectRulingsStand()
+	d.expectService()
+}
+
 // The flaw shows on new inputs from the start, and on an old one only later.
 func TestPagesThatAMachineWroteAfterItWentWrongBindNoSuccessor(t *testing.T) {
 	d := &dispute{script: newChecked(t, 1, oneCheckedStage)}

@@ -94,6 +94,28 @@ func TestNewStandbysDoNotHoldUpRepairs(t *testing.T) {
 	}
 }
 
+// One stream waits, which is too few for the gateway to hold all its copies back.
+func TestNoStandbyIsMadeAtAHolderThatRebuilds(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, replicas(4), oneStage, standbys, func(s *setup) { s.cost, s.stateBytes, s.maxPositions = 100*time.Microsecond, 4096, 30_000 })
+	long := s.streaming(20_000)
+	s.forStages(func(p *process) {
+		if stats := p.holder.Stats(); stats.Live+stats.Spares > 0 {
+			s.kill(p)
+		}
+	})
+	s.runFor(300 * time.Millisecond)
+	seen, short := len(long.request.Seen), s.request(100, 400)
+	copied := func() bool {
+		return slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == record.Copied && e.Generation == short.generations[0] })
+	}
+	s.runFor(time.Second)
+	s.expect(len(long.request.Seen) == seen && len(short.request.Seen) > 0, "the rebuild is over, or the other stream has not begun")
+	s.expect(!copied(), "measured: a standby was made during the rebuild")
+	s.await("the standby", copied)
+	s.finish()
+}
+
 // loseTwoMachines returns the worst extra wait, and the positions copied until three quarters of the rebuilding was done.
 func loseTwoMachines(t *testing.T, run uint64) (wait time.Duration, copied int) {
 	file := fleetWorkload("packed", faultPlan{Do: "power-loss", Target: "machine", Count: 2})

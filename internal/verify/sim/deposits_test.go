@@ -174,11 +174,7 @@ func TestAHaltWithNoPeerLosesNoLargeResults(t *testing.T) {
 // A stream that is handed off does not come to rest, and neither does one whose gateway dies.
 func TestKnownAHaltWithNoPeerLosesLargeResultsThatAreNotAtRest(t *testing.T) {
 	t.Parallel()
-	handOff := func(_ *script, c *client) {
-		cut := c.stream
-		c.stream = nil
-		cut.gateway.turn(func(now clock.Time) { cut.gateway.owner.Cancel(cut.generation, owner.ErrHandedOff, now) })
-	}
+	handOff := func(_ *script, c *client) { c.cutWithNoRest() }
 	expectNil(t, atMost("steps that ran again after 2 s", stepsAgainAfterACutAndAHalt(t, 600, 2*time.Second, handOff), 0))
 	expectNil(t, atMost("steps of a short prompt that ran again", stepsAgainAfterACutAndAHalt(t, 100, 7*time.Second, handOff), 0))
 	known.Fails(t, "halt-loses-large-results", atMost("steps that ran again", stepsAgainAfterACutAndAHalt(t, 600, 7*time.Second, handOff), 0))

@@ -160,6 +160,7 @@ func TestAResumeGoesOnFromNoStandbyOfAnotherFork(t *testing.T) {
 							f.adopt()
 							f.awaitTokens(f.client, after)
 							for stage, p := range f.first {
+								f.expect(after == 0 || f.second[stage].holder.Stats().Spares == 0, "measured: the other fork still passes for stage %d's standby", stage)
 								if lost == stage || lost == stages {
 									inject(f.script, p)
 								}

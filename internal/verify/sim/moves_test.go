@@ -19,8 +19,8 @@ func TestFailingMachineIsLeftWithoutCopying(t *testing.T) {
 			t.Errorf("%d stages lost their work", got.failovers)
 		}
 	}
-	if measured(t, "mean of the worst first tokens %.0f ms", ms(mean)); mean > 1200*time.Millisecond {
-		t.Error("want at most 1200")
+	if measured(t, "mean of the worst first tokens %.0f ms", ms(mean)); mean > time.Second {
+		t.Error("want at most 1000")
 	}
 }
 

@@ -148,7 +148,7 @@ var checksMutants = []policyMutant{
 	{"an heir that gave nothing is no maker", "TestAStreamOutlivesTheConvictionOfAnHeirThatGaveItNothing", []patch{
 		{"gateway/owner/makers.go", "m.heir == b &&", "false &&"},
 	}},
-	{"a wrong writer's pages are erased", "TestAWrongWritersPagesKeepNoSoundMachineOutOnceItHasLost", []patch{
+	{"a wrong writer's pages are erased", "TestTheOtherPagesOfAWrongWriterThatHasLeftKeepNoSoundMachineOut", []patch{
 		{"book/book.go", "old != 0 && after.Outnumbers(old)", "old != 0 && false"},
 	}},
 	{"so are those from after a fault", "TestPagesThatAMachineWroteAfterItWentWrongBindNoSuccessor", []patch{

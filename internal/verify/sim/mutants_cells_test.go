@@ -89,7 +89,7 @@ var cellsMutants = []policyMutant{
 		{"gateway/relay/backs.go", "b.link.Unreachable(), ", ""},
 	}},
 	{"results wait for a frozen front", "TestRelayedStreamGoesOnAfterItsFrontsPause", []patch{
-		{"stage/holder/cache.go", "endedAt + wire.ResultsTime", "endedAt + lingerTime"},
+		{"stage/holder/transcripts.go", "until: now + wire.ResultsTime}", "until: now + lingerTime}"},
 	}},
 	{"routes at once after a pause", "TestStreamsGoOnSoonAfterTheirGatewayWakes", []patch{
 		{"gateway/steer/steer.go", "s.tendUnrouted(now)", ""},

@@ -60,8 +60,8 @@ var copiesMutants = []policyMutant{
 	{"raced rebuilds", "TestSurvivorsShareALargeLoss", []patch{
 		{"gateway/steer/reconcile.go", "case p.awaitsRebuild() &&", "case false &&"},
 	}},
-	{"repairs first", "TestNewStandbysDoNotHoldUpRepairs", []patch{
-		{"gateway/steer/copies.go", "|| !movable(p.g, p.holder)", "|| true"},
+	{"repairs first", "TestNoStandbyIsMadeAtAHolderThatRebuilds", []patch{
+		{"gateway/steer/copies.go", "!mayWait || !s.fleet.CopySlowsRebuilds(p.holder, to, p.now)", "true"},
 	}},
 	{"order of copies", "TestLongestRebuildIsCopiedFirst", []patch{
 		{"stage/schedule/transfers.go", "uint8(bits.Len32(uint32(v.Behind)))", "0"},
@@ -119,8 +119,5 @@ var copiesMutants = []policyMutant{
 	}},
 	{"one rebuild at a time among deaths", "TestNoRebuildStartsWhileAnotherMayHaveEndedItsHolder", []patch{
 		{"gateway/steer/replace.go", "ended := b.Peer().SeemsDead()", "ended := false"},
-	}},
-	{"comparison of an adopted standby", "TestAResumeGoesOnFromNoStandbyOfAnotherFork", []patch{
-		{"stage/holder/reuse.go", "if sum != b.inSums.at[length] {", "if sum != b.inSums.at[length] && b.role == wire.Current {"},
 	}},
 }

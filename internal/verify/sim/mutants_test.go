@@ -67,9 +67,8 @@ var mutants = []struct {
 	{"open job for an export", wrongToken, []patch{
 		{"stage/holder/verbs.go", "case !job.open:", ""},
 	}},
-	{"one export", "index out of range", []patch{ // the second sends positions that the binding does not have
+	{"one export", "exported twice at once", []patch{
 		{"stage/holder/verbs.go", " && !e.feed.exporting", ""},
-		{"stage/holder/outgoing.go", "h.sendUpTo(t, paidTo, now)", "h.sendPiece(t, paidTo-t.start, now)"}, // which skips what is sent already
 	}},
 	{"memory claim", "more than its limit", []patch{
 		{"stage/holder/verbs.go", "b.needs() > b.room && !h.claim(b, b.needs(), job.startedAt)", "false"},

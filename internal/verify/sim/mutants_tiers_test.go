@@ -43,7 +43,4 @@ var tiersMutants = []policyMutant{
 	{"priority keeps its memory", "TestAnOlderStandardStreamIsPreemptedBeforeAPriorityOne", []patch{
 		{"gateway/owner/tiers.go", "time.Hour", "0"},
 	}},
-	{"a return to a kept result", "TestAPreemptedResumeReturnsToTheResultThatItsHolderKept", []patch{
-		{"stage/holder/reuse.go", "h.keptForReturn(m)", "nil"},
-	}},
 }

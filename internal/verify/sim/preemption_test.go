@@ -60,17 +60,22 @@ func TestPreemptedStreamsGoOnBesideTheOldest(t *testing.T) {
 
 // A rebuild takes several seconds, at two positions to a round trip.
 func TestStreamsWithSlowRebuildsDoNotCrawl(t *testing.T) {
-	s := newScript(t, replicas(1), func(s *setup) {
-		s.window, s.memory, s.stateBytes, s.eventLimit = 1, 200<<10, 256, 10*maxEvents
-		s.cost, s.latency, s.stepDelay = 4*time.Millisecond, 19*time.Millisecond, 8*time.Millisecond
-	})
-	for range 4 {
-		s.unrefused(0, 20, 420)
+	for _, pace := range []struct{ cost, latency time.Duration }{
+		{4 * time.Millisecond, 19 * time.Millisecond},
+		{time.Millisecond, 30 * time.Millisecond}, // the engine's time is a small part of a rebuild's
+	} {
+		s := newScript(t, replicas(1), func(s *setup) {
+			s.window, s.memory, s.stateBytes, s.eventLimit = 1, 200<<10, 256, 10*maxEvents
+			s.cost, s.latency, s.stepDelay = pace.cost, pace.latency, 8*time.Millisecond
+		})
+		for range 4 {
+			s.unrefused(0, 20, 420)
+		}
+		s.runUntil(10*time.Minute, s.allEnded)
+		took, f := s.now, s.verdict()
+		measured(t, "%d of 4 completed in %v, with %d launches", f.Completed, took, f.Generations)
+		s.expect(f.Completed == 4 && took < 4*time.Minute, "want all, in under four minutes")
 	}
-	s.runUntil(10*time.Minute, s.allEnded)
-	took, f := s.now, s.verdict()
-	measured(t, "%d of 4 completed in %v, with %d launches", f.Completed, took, f.Generations)
-	s.expect(f.Completed == 4 && took < 4*time.Minute, "want all, in under four minutes")
 }
 
 func TestAStreamThatLacksMemoryMovesToANewPeer(t *testing.T) {

@@ -38,7 +38,7 @@ func TestASilentZonesIdleHoldersAreJudgedBeforeAnyResumeComes(t *testing.T) {
 		}
 		for _, p := range r.fired[0].victims {
 			if lost++; !given[p.name] {
-				t.Errorf("%s has not been given up", p.name)
+				t.Errorf("measured: %s has not been given up", p.name)
 			}
 		}
 		if failovers, _ := r.fronts[0].process.moves(); failovers == 0 || failovers > lost/2 {
@@ -60,6 +60,6 @@ func TestStreamsGoOnBeforeTheirStandbysAreMadeAgain(t *testing.T) {
 	r.run()
 	early, all := copied[5.25]-copied[5], copied[6]-copied[5]
 	if all < 50_000 || early > all/10 {
-		t.Errorf("%d positions were copied while streams waited, and %d within a second", early, all)
+		t.Errorf("measured: %d positions were copied while streams waited, and %d within a second", early, all)
 	}
 }

@@ -293,18 +293,19 @@ func TestAStreamThatEndsEnginesAMomentLateHasEightTries(t *testing.T) {
 	}
 }
 
-// A bad prompt's client hangs up as the fourth engine computes it, and retries at once.
+// A bad prompt's stream is cut as the fourth engine computes it, and its client retries at once.
 func TestARetryDuringTheLastTryGetsNoFifthProcess(t *testing.T) {
-	for seed := range uint64(100) { // the exit comes at every moment between two ticks
-		s := newSeededScript(t, seed, replicas(5), oneStage, slowRestarts, func(s *setup) { s.device.callCost += time.Duration(seed) * 100 * time.Microsecond })
-		c := s.request(20, 20)
-		bad := s.poison(c, 0, 5, exits)
-		s.await("the last try", func() bool { return bad.strikes == maxRepeats })
-		c.hangUp(0)
-		s.after(time.Microsecond, c.connect)
-		s.verdict()
-		measured(t, "seed %d: %d processes", seed, s.exits)
-		s.expect(s.exits == maxRepeats, "seed %d: it ended %d processes", seed, s.exits)
+	for name, cut := range map[string]func(*client){"a hang-up": func(c *client) { c.hangUp(0) }, "a hand-off": (*client).cutWithNoRest} {
+		for seed := range uint64(100) { // the exit comes at every moment between two ticks
+			s := newSeededScript(t, seed, replicas(5), oneStage, slowRestarts, func(s *setup) { s.device.callCost += time.Duration(seed) * 100 * time.Microsecond })
+			c := s.request(20, 20)
+			bad := s.poison(c, 0, 5, exits)
+			s.await("the last try", func() bool { return bad.strikes == maxRepeats })
+			cut(c)
+			s.after(time.Microsecond, c.connect)
+			s.verdict()
+			s.expect(s.exits == maxRepeats, "measured: seed %d, after %s: it ended %d processes", seed, name, s.exits)
+		}
 	}
 }
 

@@ -17,6 +17,13 @@ func (s *script) hangUpInAStep(c *client) {
 	c.hangUp(0)
 }
 
+// cutWithNoRest ends a stream as a hand-off does, so that it leaves no transcript.
+func (c *client) cutWithNoRest() {
+	cut := c.stream
+	c.stream = nil
+	cut.gateway.turn(func(now clock.Time) { cut.gateway.owner.Cancel(cut.generation, owner.ErrHandedOff, now) })
+}
+
 func (s *script) expectNoStepAgain(c *client, what string) {
 	s.t.Helper()
 	s.verdict()

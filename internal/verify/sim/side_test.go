@@ -101,7 +101,7 @@ func TestTheHeirsOfADeviceComputeNothingAgain(t *testing.T) {
 		s.kill(s.at(c, stage))
 		s.awaitTokens(c, 2)
 		rebuilt := s.at(c, stage).holder.Stats().Rebuilt
-		s.expect(rebuilt == 0, "the heir of stage %d computed %d positions again", stage, rebuilt)
+		s.expect(rebuilt == 0, "measured: the heir of stage %d computed %d positions again", stage, rebuilt)
 		s.finish()
 	}
 }

@@ -264,9 +264,7 @@ func TestAPreemptedResumeReturnsToTheResultThatItsHolderKept(t *testing.T) {
 	peer := s.at(other, 0)
 	s.expect(peer != first, "both streams have one holder")
 	s.next(record.Stepped, 0)
-	cut := c.stream
-	c.stream = nil
-	cut.gateway.turn(func(now clock.Time) { cut.gateway.owner.Cancel(cut.generation, owner.ErrHandedOff, now) }) // which leaves no transcript
+	c.cutWithNoRest()
 	s.runFor(50 * time.Millisecond)
 	c.connect()
 	s.next(record.Reused, 0)
