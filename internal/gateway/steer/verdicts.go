@@ -1,6 +1,8 @@
 package steer
 
 import (
+	"time"
+
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -30,7 +32,7 @@ func (s *Gateway) lookAtHolders(now clock.Time) {
 	s.tickedAt = now
 	switch {
 	case late:
-		s.tickAt = now + lateTickEvery
+		s.tickAt = min(now+lateTickEvery, max(s.health.DueAt(), now+time.Millisecond))
 	case s.Live() > 0 || s.Name() == "":
 		s.tickAt = now + tickEvery
 	default:
@@ -72,7 +74,7 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 		return
 	}
 	// While an answer is late the gateway looks far more often than it could reconcile all this work.
-	if seen := (standing{h.Verdict, p.Revoked(), h.LikelyLost()}); seen != l.standing || now-l.reconciledAt >= tickEvery {
+	if seen := (standing{h.Verdict, p.Revoked(), h.LikelyLost()}); seen != l.standing || now >= max(l.reconciledAt+tickEvery, s.rest.revisitAt) {
 		l.standing, l.reconciledAt = seen, now
 		for _, b := range p.Bindings() {
 			s.noteChange(b.Generation())
