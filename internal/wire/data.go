@@ -252,6 +252,8 @@ type Remnant struct {
 	Deposit             bool    // it goes by way of an owner, since there is no heir yet
 	InNotes             NoteLog // see KeepsNotes
 	Makers              Makers  // as in [Copy]
+	// Old outputs are from before their holder became a guest, so nobody may deliver them. A reader has had OldAccepted.
+	Old, OldAccepted int
 }
 
 func (*Remnant) kind() uint8 { return kindRemnant }
@@ -270,9 +272,13 @@ func (m *Remnant) fields(c *codec.Codec) {
 	c.Duration(&m.At)
 	c.Count(&m.TokensFrom)
 	c.Count(&m.NoteBytes)
-	c.Flags(&m.Cut, &m.Replaced, &m.Deposit, &m.AtRest)
+	hasOld := m.Old > 0
+	c.Flags(&m.Cut, &m.Replaced, &m.Deposit, &m.AtRest, &hasOld)
 	m.Makers.fields(c)
-	m.InNotes.fields(c)
+	if m.InNotes.fields(c); hasOld {
+		c.Count(&m.Old)
+		c.Count(&m.OldAccepted)
+	}
 }
 
 const (

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"slices"
 
 	"fernhollow.example/baton/endpoint/link"
@@ -73,7 +74,9 @@ func (h *Holder) packRemnant(r remnant, now clock.Time) (*wire.Remnant, []byte) 
 	b.inSums.encode(payload[:sumBytes], 0)
 	b.logSums.encode(payload[sumBytes:2*sumBytes], 0)
 	b.log.CopyTo(payload[2*sumBytes:], first, length-first)
+	old := cmp.Or(b.old, &oldResults{})
 	return &wire.Remnant{
+		Old: old.end, OldAccepted: old.accepted,
 		Stage: h.config.Stage, Binding: b.id, Generation: b.generation, Earlier: b.earlier, AcceptedAt: b.acceptedAt,
 		Tag: b.tag, Prompt: b.prompt, Seen: b.seen, Length: length, First: first, InNotes: b.inNotes, Makers: b.makers,
 		At: now, For: max(r.until-now, 0), TokensFrom: b.tokensFrom, NoteBytes: b.noteBytes, Cut: b.ended.cut, Replaced: b.ended.replaced || b.service.saved.left,
@@ -140,6 +143,9 @@ func (h *Holder) unpackRemnant(m *wire.Remnant, payload []byte, now clock.Time) 
 	b.ended.cut, b.ended.replaced, b.tokensFrom = m.Cut, m.Replaced, m.TokensFrom
 	b.inSums.decode(payload[:sumBytes])
 	b.logSums.decode(payload[sumBytes : 2*sumBytes])
+	if m.Old > 0 {
+		b.old = &oldResults{m.Old, m.OldAccepted}
+	}
 	b.log.Skip(m.First)
 	b.log.Append(payload[2*sumBytes:], m.Length-m.First)
 	h.keepNotes(b, m.Length-len(notes), notes)

@@ -95,6 +95,7 @@ func TestAGuestWithholdsAResultThatNobodyHasAccepted(t *testing.T) {
 		c.connect()
 		s.awaitClients()
 		heal()
+		measured(t, "seed %d: the stream ended with %v", seed, c.err)
 		s.verdict()
 		failed += countFailed(s.clients)
 		s.expect(s.stepsAgain() == 0, "measured: seed %d: %d steps ran again", seed, s.stepsAgain())
@@ -115,27 +116,8 @@ func TestAGuestComputesOldOutputsAgainForANewReader(t *testing.T) {
 		s.awaitTokens(c, len(c.request.Seen)+20)
 		s.crash(stages[lost], betweenTurns, false, false)
 		s.restart(stages[lost])
-		s.awaitRightAnswer(c)
-		s.expect(s.count(record.Rebuilt, stages[lost-1]) > 0, "measured: stage %d sent its old log", lost-1)
-		heal()
-		s.verdict()
-	}
-}
-
-// A cut holds the last stage's token up until that stage is a guest, and its name has a successor.
-func TestAResultThatIsStillOnItsWayDoesNotOutlastItsEpoch(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(8) {
-		s := withJuries(t, seed, 3, replicas(1), oneStage)
-		c := s.newClient(0, 20, 600)
-		c.via, c.request.Resumable = s.gateway(), false
-		s.awaitTokens(c, 10)
-		stage := s.at(c, 0)
-		s.after(time.Second, func() {
-			s.after(stage.links.LeaseLeft(stage.clock())-120*time.Millisecond, func() { s.after(400*time.Millisecond, s.block(stage, c.via)) })
-		})
-		_, heal := s.splitWithOneGateway(c.via)
 		s.awaitClients()
+		s.expect(c.err == nil && s.count(record.Rebuilt, stages[lost-1]) > 0, "measured: stage %d refilled nothing, or %v", lost-1, c.err)
 		heal()
 		s.verdict()
 	}

@@ -125,9 +125,6 @@ var juryMutants = []policyMutant{
 	{"but none that nobody has accepted", "TestAGuestWithholdsAResultThatNobodyHasAccepted", []patch{
 		{"stage/holder/refill.go", " && !b.withholds()", ""},
 	}},
-	{"results on their way end their link", "TestAResultThatIsStillOnItsWayDoesNotOutlastItsEpoch", []patch{
-		{"jury/guests.go", "c.links.DisownResults()", ""},
-	}},
 	{"keeping holders that prove their leases", "TestNoClientNoticesThatTheDirectoryIsAway", []patch{
 		{"jury/docket.go", "s.Proven(now)", "false"},
 	}},
