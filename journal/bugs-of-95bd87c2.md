@@ -32,7 +32,7 @@ Model testers numbered the release's bugs, worst first. The later finds follow, 
 | **9.8** [lost-acceptance-redoes-steps](bugs/lost-acceptance-redoes-steps.md), [haproxy-reruns-whole-reply](bugs/haproxy-reruns-whole-reply.md), [unanswered-relay-starts-afresh](bugs/unanswered-relay-starts-afresh.md) | A request that got no answer started afresh | fixed | |
 | **9.9** [restored-copy-redoes-steps](bugs/restored-copy-redoes-steps.md), [start-again-redoes-steps](bugs/start-again-redoes-steps.md) | Restoring the directory, or starting it again, repeated steps | fixed in part | no test yet |
 | **9.10** [split-stream-runs-beside-resume](bugs/split-stream-runs-beside-resume.md) | In a split, a stream ran beside its resume | fixed in part | `split-runs-stream-twice` |
-| **9.11** [guest-delivers-old-epochs-result](bugs/guest-delivers-old-epochs-result.md) | A guest delivers results of an epoch that has a successor. The one fix that was built ran steps twice | no fix possible | `guest-delivers-old-epochs-result` |
+| **9.11** [guest-delivers-old-epochs-result](bugs/guest-delivers-old-epochs-result.md) | A guest delivers results of an epoch that has a successor. The first fix that was built ran steps twice | fixed later | |
 | **9.12** [conviction-redoes-earlier-stages](bugs/conviction-redoes-earlier-stages.md) | A conviction repeated steps at the sound stages before it | fixed in part | `conviction-redoes-preempted-prompt` |
 | **10.1** [placeholder-becomes-key](bugs/placeholder-becomes-key.md), [two-word-heading-stops-revocation](bugs/two-word-heading-stops-revocation.md), [short-key-passes-for-heading](bugs/short-key-passes-for-heading.md) | Placeholders and headings were keys, or stopped a revocation | fixed in part | `capitals-pass-for-key` |
 | **10.2** [unread-token-lists-exhaust-gateway](bugs/unread-token-lists-exhaust-gateway.md), [echoed-metadata-exhausts-gateway](bugs/echoed-metadata-exhausts-gateway.md), [whole-replies-exhaust-proxy](bugs/whole-replies-exhaust-proxy.md) | A few small requests took a gigabyte | fixed | |

@@ -1,6 +1,6 @@
-# What it would take to keep a guest from delivering its old epoch's results
+# Keeping a guest from delivering its old epoch's results
 
-[The bug](bugs/guest-delivers-old-epochs-result.md) is still open. This entry has what was tried since, and the design that would close it. That design has been tried in the simulator, and is not in the product.
+[The bug](bugs/guest-delivers-old-epochs-result.md) is fixed. This entry has the analysis and a trial first, and then [what was built](#what-was-built).
 
 ## How often it shows
 
@@ -62,4 +62,48 @@ Of 600 seeds of `MODE=juries` from 5000000, one accepted an old epoch's result b
 - A delivered position must be computed again by a refill, and the audit must count that as the guest's own work.
 - A stage that has become a guest must still take vouchers for its old name. Otherwise streams fail when gateways return seconds apart.
 
-Step 3 alone would end the bug, but would fail streams whenever all gateways restart in an outage. So none of it went in.
+Step 3 alone would end the bug, but would fail streams whenever all gateways restart in an outage. So none of the trial went in.
+
+## What was built
+
+**Seats** (`internal/jury/heirs.go`). A juror syncs each acknowledged key and each reported incarnation to a file beside its lock, before it tells the directory. A stage that lacks a juror asks the guest gateways on that juror's machine. One of them then locks the file, and vouches in its place. Any other process that answers for an exited juror first removes the file. The model has the rule, and two new removals break it.
+
+**Waiting for heirs needs no timer.** A stage turns a restarted gateway's invitation down for as long as it keeps results for a resume. So gateways may return seconds apart, and a guest need never take its old name back.
+
+**A guest sends no old result** (`holder/epochs.go`). Each binding notes how far it had computed. What follows depends on who asks for less than that:
+
+| The reader | Gets |
+| --- | --- |
+| Has the positions already | A checksum. A gateway gets the tokens, and only compares them |
+| Is a stage that lacks them, and some reader has had them all | A refill |
+| Any other | Nothing. The stream fails |
+
+**A link ends if a result is still on its way** (`link/results.go`). The guest's greeting says how many messages it had sent up to its last result. A peer that has delivered fewer ends the session. A stage with no lease puts no result on a link, so that is rare.
+
+### Simpler rules that lost
+
+These were argued.
+
+| Rule | Why not |
+| --- | --- |
+| One juror may extend a lease, and all must agree to free a name | It needs no withholding. But every name of a lost zone would stay reserved until that zone's gateways returned |
+| Keep a silent holder's name reserved until its results have expired | A guest's log lasts as long as its stream, and every successor would be a guest |
+| A stage with work never becomes a guest | The loss of most gateways in an outage would fail every stream |
+| Halt before the lease ends, leave the results with a gateway, and start anew | Every stream is rebuilt, and a fleet that is only short of CPU would halt |
+
+### What went wrong
+
+- **The first heir took every seat in its folder at its start.** But gateways of one machine share a folder by default, also across clusters and models. It would have held seats whose marks it never sees, and kept those names reserved. A seat is now claimed only when a stage asks for it.
+- **A longer ask changed the seeds** of scripts that have no outage, and one missed its limit by 8 ms. The seat now travels only in an outage.
+- **The last stage withheld everything from a gateway that had started anew.** That reads its tokens again from its client's first. What counts is the first token that it lacks.
+- **A wrong guess:** that gateways with no folder would lose by this. Such a gateway cannot start in an outage at all.
+
+### What it costs, and what is left
+
+- A name comes free one synced write later. If half of a jury's disks hang, it stays reserved.
+- If most gateways stay away in an outage, a stream fails if a stage has a result that nobody has received. Most resumes that come after the stage's lease has ended are such streams, and so is one whose call outlasts the lease. They used to complete. They fail even if the directory returns, and shows that the name had no successor.
+- If all gateways die and only a minority returns, stages that have results serve again after up to 37 s, and not 2.
+- State is no reply, so it stays in use. A guest's copies and stored prefixes also carry outputs. A copy stops before the first that nobody has accepted.
+- The audit used to count any frame below the old length. It now leaves out the positions that the reader already had, and those that a refill has computed again.
+
+SEEDS

@@ -15,3 +15,14 @@
 **Still open.** A heading that has exactly a key's form is a key: `B2BCUSTOMERSPRODUCTIONKEYS`, a tenant's bare UUID, or `Account-4821907765530412`. Each could also have come from a generator, so only a guess could tell it from a key that must keep working. Demanding `name=` on every line would end this, and stop every file that was made as the manual said.
 
 **The other options.** fd32f771 takes only hexadecimal and UUIDs, which ends the first of those. But it stops every program that writes a key from `rand.Text`, as all earlier versions of the referee do. Allowing no prefix before hexadecimal digits would end the last. That was not built, since `sk-` or a team's name before them is a common way to write a key.
+
+**Since then,** the log names each bare line that may be a heading. The rest was weighed again, against the rule that a stored key file opens whole.
+
+| Option | Why not |
+| --- | --- |
+| Demand two digits in base32 | Of the keys from `rand.Text` that work now, 2.7% have only one |
+| Demand a letter among the hexadecimal digits | One key of 16 digits in 1,800 has none, and so has every decimal key |
+| Judge a line by its neighbours | The manual's own example mixes named and bare keys |
+| Accept only the doubtful lines that the gateway had before its upgrade | Programs that follow the manual write new ones at each start, as the referee does |
+
+None of these helps with a tenant's UUID, which is the likeliest such heading: it is made by the same generator as a key.

@@ -16,7 +16,14 @@ A rule that admits B in the bug admits it in the twin. Refused requests rank bel
 then gave 20 wrong answers of 20, and the sound machine that came next was shut out (`TestAStagesOnlyMachineIsComparedWithItsEarlierAnswers`). That change is the removal of
 `p.Seed > seed` in `eraseAfter`. Counting the first machine's second answer beside another machine's was argued only. It ends the third row, and opens its twin.
 
-**What would end it** is a witness that is no machine of the stage: a book that ships with the weights, or another stage's machine that loads this slice once.
+**A second check of that argument.** The plainest rule that ends the bug lets the newer answer win a tie: exchange the two uses of `Junior` in `Answer.beats`. All four runs of the
+known test then pass. But four tests of wrong answers fail, and one is `TestAWrongProcessDoesNotSucceedAStageThatHasCrashed` with one machine. That is `wrong-engine-takes-sound-name`, which
+the book was also meant to end, and its scene is `tie-loser-stays-out` with right and wrong exchanged. So no rule that asks only the stage's machines can flip all six tests that the design review named.
+
+What did change is the message. A stage that is kept out by one machine's word now says so, which is the operator's cue to add a machine or clear the book. A pool of nameless stages
+counts a stage that is kept out as missing, so its next process settles the matter.
+
+**What would end it** is a witness that is no machine of the stage: a book that ships with the weights, or another stage's machine that loads this slice once. Neither was built. A shipped book holds only for one kind of processor and one build of the libraries. A second slice can take more memory than a serving process has, and its machine may lack the weights.
 
 ## Checks that never paused
 

@@ -148,3 +148,28 @@ func TestNodesRestartWithNoDirectory(t *testing.T) {
 		t.Errorf("a guest lost its work:\n%v", report)
 	}
 }
+
+// As guests they could not deliver the results that the gateway's death has left with them.
+func TestStagesKeepTheirEpochsThroughARestartOfTheirJuryWithNoDirectory(t *testing.T) {
+	r := newRig(t, shape{replicas: 1, gateways: 1, directories: 1, gatewayFlags: calm})
+	before := r.status()
+	r.awaitFile("jurors/view-*.json", "fake/r0/s1")
+	r.awaitJuries()
+	stream := open(t, newClient(t, r.cluster.URLs(), expectations{resumes: true}), "outlasts its gateway", endless)
+	r.outage(func() {
+		r.kill("directory/0", "gateway/0")
+		r.start("gateway/0")
+	})
+	for range 100 { // more than it can have had before
+		if !stream.Next() {
+			t.Fatalf("the stream ended with %v", stream.Err())
+		}
+	}
+	stream.Close()
+	r.start("directory/0")
+	r.await("the same epochs", func(now status.Report) bool {
+		return slices.EqualFunc(before.Endpoints, now.Endpoints, func(a, b status.Process) bool {
+			return a.Name == b.Name && b.State == status.Serving && a.Epoch == b.Epoch
+		})
+	})
+}
