@@ -139,7 +139,8 @@ func TestNodesRestartWithNoDirectory(t *testing.T) {
 	r.start("directory/0")
 	r.await("the real names", func(now status.Report) bool {
 		return slices.EqualFunc(before.All(), now.All(), func(a, b status.Process) bool {
-			return a.Name == b.Name && b.State == status.Serving && (a.Epoch == 0 || b.Epoch > a.Epoch)
+			keptItsName := a.PID == b.PID && a.Epoch == b.Epoch // since the new gateway vouched for it
+			return a.Name == b.Name && b.State == status.Serving && (a.Epoch == 0 || b.Epoch > a.Epoch || keptItsName)
 		})
 	})
 	traffic.round()
