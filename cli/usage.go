@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -66,5 +67,5 @@ func (c *gatewayCommand) openUsage(config *baton.GatewayConfig, watched *gateway
 	}
 	// Only a cluster's key makes sure that all gateways sign alike.
 	config.SignedResumesOnly = c.Key != ""
-	return watched.usage.Meter, watched.usage.Close, nil
+	return watched.usage.Meter, func() { watched.usage.CloseWithSpare(filepath.Join(watched.dir, "usage-spares")) }, nil
 }

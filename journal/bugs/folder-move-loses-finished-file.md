@@ -25,3 +25,9 @@ A real `mv` to another file system was paused while it copied, and an exit's las
 | A spare copy beside the folder, with a link to it inside | The parent is often read-only, and the link dangles on the machine that sums. Nothing says when a spare has been collected, so they would pile up |
 | The next gateway keeps the last file's lines in memory | It helps only if that starts before the removal, and in a shared folder it cannot tell which files were last |
 | The exit waits for the move | `mv` holds nothing open between files, so a move under way looks like a `cp` that has ended |
+
+## A third attempt
+
+Every gateway has a second folder, that of its history. An exit now leaves a copy of its last file there, so the lines are no longer gone for good. But the bill still lacks them unless the operator sums that copy too, so the bug stays open.
+
+The next gateway could put the copy back, if the file and a marker beside it had both gone. That was designed and not built. A folder that was renamed and collected, as the manual advises, looks the same. So the right way to collect would bring the same lines again in a later collection, and bill them twice wherever collections are summed apart. That is likelier than the loss.

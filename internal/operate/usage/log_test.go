@@ -130,7 +130,7 @@ func collectLate(t *testing.T, discard func(*os.File) error) {
 }
 
 // moveFolder does what mv does between disks: it copies all files, and later removes whatever the folder has then.
-func moveFolder(t *testing.T, meanwhile func(*Log)) (l *Log, requests uint64) {
+func moveFolder(t *testing.T, meanwhile func(*Log), alsoSummed ...string) (l *Log, requests uint64) {
 	t.Helper()
 	dir, copied := t.TempDir(), t.TempDir()
 	l = start(newFolder(dir), quiet)
@@ -144,7 +144,7 @@ func moveFolder(t *testing.T, meanwhile func(*Log)) (l *Log, requests uint64) {
 	must(t, os.RemoveAll(dir))
 	time.Sleep(2 * checkpointInterval)
 	must(t, os.MkdirAll(dir, folderMode))
-	return l, sumOf(t, dir, copied).Rows[0].Requests
+	return l, sumOf(t, append(alsoSummed, dir, copied)...).Rows[0].Requests
 }
 
 func TestLinesOutliveAMoveOfTheFolderAcrossTheEndOfAFile(t *testing.T) {
@@ -152,6 +152,18 @@ func TestLinesOutliveAMoveOfTheFolderAcrossTheEndOfAFile(t *testing.T) {
 		l, requests := moveFolder(t, func(l *Log) { time.Sleep(time.Hour); begin(l, 1, "a")(openai.Completed) })
 		if l.Close(); requests != 2 {
 			t.Errorf("%d of 2 requests are billed", requests)
+		}
+	})
+}
+
+func TestASpareHasTheLinesThatAMoveAcrossAnExitRemoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		spares := t.TempDir()
+		for range maxSpares + 2 {
+			_, requests := moveFolder(t, func(l *Log) { l.CloseWithSpare(spares) }, spares)
+			if kept, _ := os.ReadDir(spares); requests != 2 || len(kept) > maxSpares {
+				t.Fatalf("%d of 2 requests are billed, with %d spares", requests, len(kept))
+			}
 		}
 	})
 }
