@@ -128,9 +128,14 @@ func (h *Holder) EachBehind(visit func(*Binding)) (uncopied int) {
 }
 
 // AheadOfStandby is how many positions of a prompt its standby has not been sent, if that is more than its owner
-// allows, and when it was last sent any.
+// allows, and when it was last sent any. A new standby is excused what it began without: see feed.levelAt.
 func (b *binding) AheadOfStandby() (positions int, sentAt clock.Time) {
 	ahead := b.released - b.copied
+	for _, f := range b.feeds {
+		if f.copying && f.Next() == b.copied {
+			ahead = min(ahead, b.released-b.copied-max(f.levelAt-b.released, 0))
+		}
+	}
 	behind := func(f *feed) bool { return f.copying && ahead > b.copyLag(f) }
 	if b.owner == nil || b.role != wire.Current || b.known > b.prompt || b.yield.begun() || !slices.ContainsFunc(b.feeds, behind) {
 		return 0, 0

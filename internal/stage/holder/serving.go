@@ -29,6 +29,7 @@ type feed struct {
 	has, changes int          // see wire.Subscribe
 	secured      int          // see wire.Secured
 	told         int          // the standby's length when its owner was last told
+	levelAt      int          // the length at which a copying reader would catch up, at twice its source's pace
 	doubts       trust.Doubts // that a copying reader has been told
 	copying      bool
 	compares     bool  // a copying reader is owed a checksum; see wire.Subscribe
@@ -97,7 +98,7 @@ func (h *Holder) addFeed(b *binding, f *feed, now clock.Time) {
 		return
 	}
 	b.removeFeeds(func(old *feed) bool { return old.Pair() == f.Pair() })
-	b.feeds = append(b.feeds, f)
+	b.feeds, f.levelAt = append(b.feeds, f), 2*max(b.computed(), b.resume)-f.Next()
 	h.wantRefill(b)
 	b.countCopied()
 	h.pump(b)

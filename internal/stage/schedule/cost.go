@@ -51,9 +51,25 @@ type costModel struct {
 	// last and beforeLast are single calls, however long they took.
 	last, beforeLast sample
 	calls            int
-	firstSize        int // the positions that the first call may have, if more than firstSlice
 	holder.Cost
 }
+
+// warmedUp is the model of an engine that has made only its warm-up. That is trusted if it showed a high fixed cost:
+// learning it again from calls of a few positions would take an heir several of them.
+func warmedUp(c *holder.Config) (m costModel) {
+	if c.WarmUpPace == 0 {
+		return m
+	}
+	if tried := min(c.WarmUpCall/c.WarmUpPace, warmSlice) / maxGrowth; tried >= 2 {
+		m.small = sample{1, float64(c.WarmUpCall)}
+		m.large = sample{float64(tried), float64(c.WarmUpCall + tried*c.WarmUpPace)}
+		m.recent = m.small
+		m.fit()
+	}
+	return m
+}
+
+func (c *costModel) isBlank() bool { return c.large.positions == 0 }
 
 func (c *costModel) add(took time.Duration, positions int) {
 	n, t := float64(positions), float64(max(took, 1))
@@ -63,7 +79,7 @@ func (c *costModel) add(took time.Duration, positions int) {
 		t = min(t, 4*float64(c.most(positions))) // so that a freeze of the process does not spoil the model
 	}
 	switch {
-	case c.calls == 1:
+	case c.isBlank():
 		c.small, c.large, c.recent = sample{n, t}, sample{n, t}, sample{n, t}
 	case n > 2*c.large.positions:
 		c.large = sample{n, t}
@@ -75,7 +91,10 @@ func (c *costModel) add(took time.Duration, positions int) {
 		c.small.blend(n, t, 1.0/8)
 	}
 	c.recent.blend(n, t, 1.0/8)
+	c.fit()
+}
 
+func (c *costModel) fit() {
 	c.Slope = c.large.time / c.large.positions / wire.PositionDoubt
 	if c.knowsSlope() {
 		c.Slope = max(c.Slope, c.measuredSlope())
@@ -113,22 +132,14 @@ func (c *costModel) most(positions int) time.Duration {
 
 // positionsIn is how many positions add some time to a call, as far as the calls so far can tell.
 func (c *costModel) positionsIn(d time.Duration) int {
-	if c.calls == 0 {
-		return max(firstSlice, c.firstSize)
+	if c.isBlank() {
+		return firstSlice
 	}
 	growth := float64(maxGrowth)
 	if !c.knowsSlope() && c.large.time > float64(maxBulkTime)/2 {
 		growth = 2.5 // all of that time may be for the positions
 	}
 	return int(max(min(float64(d)/c.Slope, math.Ceil(growth*c.large.positions), math.MaxInt32), 1))
-}
-
-// firstSize is how many positions the warm-up allows an engine's first call.
-func firstSize(c *holder.Config) int {
-	if c.WarmUpPace == 0 {
-		return 0
-	}
-	return min(int(c.WarmUpCall/c.WarmUpPace), warmSlice)
 }
 
 // sizes are what follows from the costs. They change with each call, and are read far more often.
@@ -147,9 +158,6 @@ type sizes struct {
 func (s *scheduler) resize() {
 	run, z := &s.run, &s.sizes
 	call := run.call()
-	if run.calls == 0 && run.firstSize > firstSlice { // an heir's first call is often a repair
-		call = s.holder.Config().WarmUpCall
-	}
 	z.bytes = minCallBytes + min(int(call/holder.ByteTime), int(s.holder.Memory()/callShare))
 	least := min(s.limits.Slice, s.limits.Positions)
 	z.bytes = max(z.bytes, least*s.stepBytes)

@@ -11,7 +11,8 @@ import (
 )
 
 // This file keeps a prompt from outrunning its standby. Its first token would wait for the copy
-// anyway, and meanwhile a loss would cost all that the standby lacks.
+// anyway, and meanwhile a loss would cost all that the standby lacks. An heir does not wait for its
+// new standby to catch up. It goes on for as long as that gains on it.
 
 // maxPause is how long a prompt waits for its copy before it gets a slice all the same, so that it never stalls.
 const maxPause = time.Second

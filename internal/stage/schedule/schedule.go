@@ -84,11 +84,13 @@ type job struct {
 // New returns the scheduler for a holder.
 func New(h *holder.Holder) holder.Scheduler {
 	c := h.Config()
-	return &scheduler{
+	s := &scheduler{
 		holder: h, spec: c.Spec, stage: c.Stage, limits: c.Limits, overlaps: c.Overlaps, lag: pace.Standing{Period: 250 * time.Millisecond},
-		run:       costModel{firstSize: firstSize(&c)},
+		run:       warmedUp(&c),
 		stepBytes: max(c.Spec.InBytes(c.Stage), c.Spec.OutBytes(c.Stage)), copyBytes: wire.CopyBytes(c.Spec, c.Stage),
 	}
+	s.resize()
+	return s
 }
 
 func (s *scheduler) Queue(b *holder.Binding, work holder.Work, now clock.Time) (putOff bool) {
@@ -147,9 +149,6 @@ func (s *scheduler) Deadline(now clock.Time) clock.Time {
 }
 
 func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
-	if s.sizes.batch == 0 {
-		s.resize()
-	}
 	switch {
 	case s.batchGoesNext(now):
 		s.fillBatch()

@@ -26,9 +26,6 @@ func (s *scheduler) sideAt() clock.Time {
 func (s *scheduler) HasSideWork(now clock.Time) bool { return s.sideAt() <= now }
 
 func (s *scheduler) FillSide(clock.Time) (expected time.Duration) {
-	if s.sizes.batch == 0 {
-		s.resize()
-	}
 	if s.imports.Len() > 0 {
 		s.addImport(&s.side, s.imports.Pop(), false)
 	} else {
