@@ -8,7 +8,7 @@ plan=$1 out=$2 me=$3 start=$4 hosts=("${@:5}")
 # shellcheck source=/dev/null
 . "$plan"
 : "${BATON:=bin/baton}" "${REFEREE:=bin/referee}" "${SECRETS:=bin}" "${NFT:=nft}" "${LAYOUT:=packed}" "${SEED:=1}" "${STAGE_FLAGS:=}" "${GATEWAY_FLAGS:=}"
-: "${PROXY:=1}" "${zone_size:=}" "${more_streams:=}" "${profile_at:=}"
+: "${PROXY:=1}" "${zone_size:=}" "${more_streams:=}" "${profile_at:=}" "${call_cost_ms:=0}" "${other_traffic:=}"
 mkdir -p "$out"
 work=$(mktemp -d)
 
@@ -42,7 +42,7 @@ zone=$(zone_of $role "$index")
 ip=${addresses[$me]}
 directory=$(joined "${members[@]/%/:2379}")
 node=(--directory "$directory" --key "$SECRETS/key" --listen "$ip:0" ${zone:+--zone "zone-$zone"} --stages "$stages" --work "$model_work"
-  --state-bytes "$state_bytes" --activation-bytes "$activation_bytes" --step-delay "${step_delay_ms}ms")
+  --state-bytes "$state_bytes" --activation-bytes "$activation_bytes" --step-delay "${step_delay_ms}ms" --call-cost "${call_cost_ms}ms")
 pids=() holders=() metrics=()
 launch() { "$BATON" "${@:2}" >>"$out/$1.log" 2>&1 & pids+=($!); }
 signal() { kill "-$1" "${pids[@]}" 2>/dev/null; }
@@ -145,14 +145,14 @@ load() {
     launch proxy proxy --http 127.0.0.1:8000 --metrics 127.0.0.1:9100 --key "$SECRETS/key" "${urls[@]}"
     urls=(http://127.0.0.1:8000)
   fi
-  classes="{\"streams\": $((streams / load_machines)), \"ramp_s\": $ramp, $traffic}"
+  classes="{\"streams\": $((streams / load_machines)), \"ramp_s\": $ramp, $traffic}${other_traffic:+, $other_traffic}"
   while read -r from count; do
     [ -z "$from" ] || classes+=", {\"streams\": $((count / load_machines)), \"start_s\": $from, \"ramp_s\": 10, $traffic}"
   done <<<"$more_streams"
   cat >"$work/load.json" <<JSON
 {"name": "fleet", "seed": 1, "duration_s": $duration,
  "cluster": {"replicas": $((stage_machines * stages_per_machine / stages)), "stages": $stages, "gateways": $((gateway_machines * gateways_per_machine)), "proxies": $PROXY,
-   "work": $model_work, "state_bytes": $state_bytes, "activation_bytes": $activation_bytes, "step_delay_ms": $step_delay_ms},
+   "work": $model_work, "state_bytes": $state_bytes, "activation_bytes": $activation_bytes, "step_delay_ms": $step_delay_ms, "call_cost_ms": $call_cost_ms},
  "traffic": [$classes]}
 JSON
   until_second 0
@@ -164,7 +164,7 @@ JSON
 case $role in
   gateway) metrics=("$ip:8080") ;;
   loader) ((PROXY)) && metrics=(127.0.0.1:9100) ;;
-  stage) for ((slot = 0; slot < stages_per_machine; slot += 5)); do metrics+=("127.0.0.1:$((9100 + slot))"); done ;;
+  stage) for ((slot = 0; slot < stages_per_machine; slot += stages_per_machine > stages ? 5 : 1)); do metrics+=("127.0.0.1:$((9100 + slot))"); done ;;
 esac
 token=$("$BATON" token --key "$SECRETS/key")
 echo "$role $index ${zone:--} $(nproc) $start $me" >"$out/machine.txt"

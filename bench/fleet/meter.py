@@ -37,6 +37,12 @@ def cpu_of(program: str, seen: dict[str, tuple[int, int]]) -> tuple[int, int]:
     return sum(user for user, _ in seen.values()), sum(kernel for _, kernel in seen.values())
 
 
+def sent_kb() -> int:
+    """On the busiest interface, since a tunnel's bytes pass through two."""
+    rows = (line.split() for line in Path("/proc/net/dev").read_text().replace(":", " ").splitlines()[2:])
+    return max((int(row[9]) for row in rows if row[0] != "lo"), default=0) // 1000
+
+
 def counters(program: str, seen: dict[str, tuple[int, int]]) -> list[int]:
     user, nice, system, idle, wait, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
     vmstat = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
@@ -57,6 +63,7 @@ def counters(program: str, seen: dict[str, tuple[int, int]]) -> list[int]:
         *cpu_of(program, seen),
         queued,
         int(vmstat["pgpgout"]),
+        sent_kb(),
         *(int(tcp[name]) for name in ("OutSegs", "RetransSegs", "TCPTimeouts")),
     ]
 
@@ -67,7 +74,8 @@ def main(start: int, duration: int, program: str, watched: str) -> None:
         multiprocessing.Process(target=watch, args=(core, start, stalls), daemon=True).start()
     time.sleep(max(0, start - time.time()))
     print(
-        "second user% kernel% disk% steal% own_user% own_kernel% queued% written_kb segments resent timeouts stall_ms"
+        "second user% kernel% disk% steal% own_user% own_kernel% queued%",
+        "written_kb sent_kb segments resent timeouts stall_ms",
     )
     seen: dict[str, tuple[int, int]] = {}
     last = counters(program, seen)

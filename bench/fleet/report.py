@@ -5,6 +5,7 @@ import math
 import statistics
 import sys
 from collections import Counter, defaultdict
+from itertools import zip_longest
 from pathlib import Path
 
 import causes
@@ -139,6 +140,34 @@ def usage(events: list[Event], roles: Roles) -> None:
             )
 
 
+def copies(events: list[Event], roles: Roles) -> None:
+    """It leaves out the machines that an event hit. Only the processes that scrape.py reads are counted."""
+    header(
+        "Event; A stage machine's 1,000 positions/s: stepped / rebuilt / copied to it; Its engines in a call, at once; "
+        "Its MB/s sent, by second: 50% / 90% / most; Its MB with no copy: 50% / 90% / most; "
+        "Exposed streams: typical / most"
+    )
+    for event in events:
+        alive = [m for m in roles["stage"] if not m.was_hit(event)] or roles["stage"]
+        seconds = seconds_of(event, roles["loader"])
+        counters = [f'baton_stage_positions_total{{kind="{kind}"' for kind in ("step", "rebuilt", "copied")]
+        *positions, busy = (
+            sum(rise for m in alive for at, _, rise in m.rises(counter) if at in seconds) / len(alive) / len(seconds)
+            for counter in (*counters, "baton_stage_busy_seconds_total")
+        )
+        sent = (m.meter[at].get("sent_kb", 0) / 1e3 for m in alive for at in seconds if at in m.meter)
+        uncopied = (m.gauge('baton_stage_uncopied_bytes{copy="first"')[event.at : event.until] for m in alive)
+        exposed = (m.gauge("baton_gateway_exposed_generations")[event.at : event.until] for m in roles["gateway"])
+        row(
+            event,
+            " / ".join(f"{rate / 1000:.1f}" for rate in positions),
+            f"{busy:.1f}",
+            spread(sent, 0.5, 0.9, 1),
+            spread((size / 1e6 for sizes in uncopied for size in sizes), 0.5, 0.9, 1),
+            spread(map(sum, zip_longest(*exposed, fillvalue=0)), 0.5, 1),
+        )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("plan", type=Path)
@@ -155,6 +184,7 @@ def main() -> None:
     events = plan.events(min(len(loader.timeline) for loader in loaders), args.seconds)
     streams(events, loaders)
     tokens(events, loaders, everyone)
+    copies(events, roles)
     if not args.seconds:
         starts(events, roles)
         phases([e for e in events if e.name.startswith(("power", "cut", "kill", "freeze"))], roles, plan.token_ms)

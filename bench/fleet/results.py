@@ -36,7 +36,7 @@ class Event:
 
 class Plan:
     def __init__(self, path: Path) -> None:
-        script = '. "$0"; echo $((stages * step_delay_ms)) "$events"'
+        script = '. "$0"; echo $((stages * (step_delay_ms + call_cost_ms))) "$events"'
         token_ms, *lines = subprocess.check_output(["bash", "-c", script, path], text=True).splitlines()
         self.token_ms = int(token_ms)
         self.names: dict[int, str] = {}
@@ -127,6 +127,16 @@ class Machine:
                     rises.append((int(second), name, rise))
                 last[process, name] = float(value)
         return rises
+
+    def gauge(self, name: str) -> list[float]:
+        """By second, the sum of one of scrape.py's gauges over this machine's processes, as last seen."""
+        latest: dict[str, float] = {}
+        sums: list[float] = []
+        for second, process, full_name, value in self.metrics:
+            sums += [sum(latest.values())] * (int(second) - len(sums))
+            if full_name.startswith(name):
+                latest[process] = float(value)
+        return [*sums, sum(latest.values())]
 
     @cached_property
     def history(self) -> list[list[str]]:

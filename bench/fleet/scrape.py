@@ -6,7 +6,7 @@ import time
 import urllib.request
 
 WANTED = re.compile(
-    r"baton_(stage_(busy_seconds|batches|positions|generations|spares|lag|backlog)"
+    r"baton_(stage_(busy_seconds|batches|positions|generations|spares|lag|backlog|uncopied)"
     r"|gateway_(exposed|generations|moves|suspicions|evictions|refused|relayed|tokens|cells|complaints)"
     r"|link_sessions|proxy_(resum|errors|cut))"
     r"|process_(resident_memory|cpu_seconds|network_transmit)"
