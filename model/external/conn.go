@@ -2,11 +2,13 @@ package external
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +24,8 @@ import (
 type conn struct {
 	socket *net.UnixConn
 	child  *child // nil if baton did not start the engine
+	main   *conn  // nil unless this is a side connection
+	side   *conn  // guarded by Model.loading
 
 	lifetime context.Context // ends when the engine is lost
 	end      context.CancelCauseFunc
@@ -59,13 +63,20 @@ type call struct {
 	read func(body []byte) error
 	// readStepError is like read, for a call that may have a step error.
 	readStepError func(body []byte) error
+	// takeFile gets the descriptor that comes with the reply, which is then no offer of memory.
+	takeFile func(*os.File)
 	// timeout is how long the engine may take before it counts as lost. Zero is for ever.
 	timeout time.Duration
 }
 
 func newConn(socket *net.UnixConn, child *child) *conn {
-	c := &conn{socket: socket, child: child, released: make(chan struct{}), replies: make(chan frame, 1)}
+	c := &conn{socket: socket, child: child}
 	c.lifetime, c.end = context.WithCancelCause(context.Background())
+	return c.begin()
+}
+
+func (c *conn) begin() *conn {
+	c.released, c.replies = make(chan struct{}), make(chan frame, 1)
 	c.idle = time.AfterFunc(sharedIdleTime, c.freePages)
 	go c.follow()
 	return c
@@ -107,7 +118,9 @@ func (c *conn) receive(request call) error {
 	if !ok {
 		return context.Cause(c.lifetime)
 	}
-	if reply.offer.made {
+	if request.takeFile != nil {
+		request.takeFile(reply.offer.file)
+	} else if reply.offer.made {
 		defer c.accept(reply.offer) // this reply's payload is still in the old memory
 	}
 	var err error
@@ -169,7 +182,7 @@ func (c *conn) closeMemory() {
 func (c *conn) noteUnreported(doing string, err error) {
 	if err != nil {
 		wrapped := fmt.Errorf("%s: %w", doing, err)
-		c.unreported.CompareAndSwap(nil, &wrapped)
+		cmp.Or(c.main, c).unreported.CompareAndSwap(nil, &wrapped)
 	}
 }
 
@@ -229,6 +242,9 @@ func (c *conn) follow() {
 			err = exit
 		}
 	}
+	if c.main != nil && errors.Is(err, errHungUp) {
+		c.awaitMainsEnd()
+	}
 	_ = c.lose(err)
 	close(c.replies)
 	c.closeMemory()
@@ -276,6 +292,9 @@ func (c *conn) noteUnread(err error) {
 
 // lose gives the engine up, and returns the first reason that there was for it.
 func (c *conn) lose(reason error) error {
+	if c.main != nil {
+		return c.main.lose(reason)
+	}
 	kind := model.ErrEngineLost
 	if errors.As(reason, new(crashError)) {
 		kind = model.ErrEngineCrashed

@@ -16,7 +16,8 @@ var lastState atomic.Uint64
 
 // engine is a stage that the other process has loaded.
 type engine struct {
-	conn   *conn
+	conn   *conn // for runs
+	states *conn // for all else: the same, unless the engine overlaps
 	stage  int
 	limits model.Limits
 	block  int  // see model.Forking
@@ -27,25 +28,32 @@ type engine struct {
 }
 
 func load(c *conn, stage int, described description) (*engine, error) {
-	e := &engine{conn: c, stage: stage, notes: described.Notes, neverSleeps: described.NeverSleeps}
+	overlaps := false
+	e := &engine{conn: c, states: c, stage: stage, notes: described.Notes, neverSleeps: described.NeverSleeps}
 	err := c.do(call{
 		kind:  askLoad,
 		write: func(dst []byte) []byte { return appendInt(dst, stage) },
 		read: func(body []byte) error {
-			if len(body) == 8 || len(body) == 16 { // the later numbers may be left out
-				body = slices.Concat(body, make([]byte, 20-len(body)))
+			if len(body) == 8 || len(body) == 16 || len(body) == 20 { // the later numbers may be left out
+				body = slices.Concat(body, make([]byte, 24-len(body)))
 			}
-			if err := wantSize(body, 20); err != nil {
+			if err := wantSize(body, 24); err != nil {
 				return err
 			}
 			number := func(i int) int { return int(littleEndian.Uint32(body[4*i:])) }
 			e.limits = model.Limits{Steps: number(0), Positions: number(1), Slice: number(2), Capacity: number(3)}
-			e.block = number(4)
+			e.block, overlaps = number(4), number(5) != 0
 			return nil
 		},
 	})
+	if err == nil && overlaps {
+		e.states, err = c.openSide()
+	}
 	return e, err
 }
+
+// Overlaps implements [model.Overlapping].
+func (e *engine) Overlaps() bool { return e.states != e.conn }
 
 // Limits implements [model.Limited].
 func (e *engine) Limits() model.Limits { return e.limits }
@@ -78,8 +86,8 @@ func (e *engine) Fork(source model.State, count int, sampling model.Sampling) (m
 
 // newState makes a request whose body has a new state after some other bytes.
 func (e *engine) newState(kind byte, before []byte, sampling model.Sampling) *state {
-	s := &state{conn: e.conn, id: lastState.Add(1)}
-	s.err = e.conn.do(call{kind: kind, write: func(dst []byte) []byte {
+	s := &state{conn: e.states, id: lastState.Add(1)}
+	s.err = s.conn.do(call{kind: kind, write: func(dst []byte) []byte {
 		dst = s.appendID(append(dst, before...))
 		dst = appendInt(dst, e.stage)
 		dst = littleEndian.AppendUint64(dst, math.Float64bits(sampling.Temperature))

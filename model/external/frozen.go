@@ -27,9 +27,19 @@ type activity struct {
 // vigil is what was last seen of an engine's processes.
 type vigil struct {
 	mu    sync.Mutex
-	call  uint64
+	calls [2]uint64 // so far, on the connection for runs and on that for states
 	pids  []int
 	ticks uint
+}
+
+// seesSameCall reports whether a connection is still in the call that it had at the last look.
+func (v *vigil) seesSameCall(conns ...*conn) (same bool) {
+	for i, c := range conns {
+		call := c.calls.Load()
+		same = same || call == v.calls[i] && c.awaited.Load()
+		v.calls[i] = call
+	}
+	return same
 }
 
 // Frozen implements [model.Freezable].
@@ -37,8 +47,7 @@ func (e *engine) Frozen() error {
 	c, v := e.conn, &e.vigil
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if call := c.calls.Load(); call != v.call || !c.awaited.Load() {
-		v.call = call
+	if !v.seesSameCall(c, e.states) {
 		return nil
 	}
 	if v.pids != nil && e.judge(activityOf(v.pids)) == nil { // listing all of a machine's processes is dear

@@ -24,7 +24,7 @@ const (
 	askVocabulary = 'V' // nothing; for each token, a u32 length and its bytes
 	askEncode     = 'T' // UTF-8 text; u32 tokens
 	askEncodeChat = 'M' // JSON list of chatMessage; u32 tokens
-	askLoad       = 'L' // u32 stage; u32 most steps, u32 most positions, and perhaps u32 least slice, u32 capacity, u32 fork block
+	askLoad       = 'L' // u32 stage; u32 most steps, u32 most positions, and perhaps u32 least slice, u32 capacity, u32 fork block, u32 overlaps
 	askNewState   = 'N' // u64 state, u32 stage, f64 temperature, f64 top-p, u32 top-k, u64 seed, JSON fields if any; nothing
 	askRun        = 'R' // u32 stage, u32 steps, (u64 state, u32 position, count, prompt length) each, inputs; outputs, notes
 	askExport     = 'E' // u64 state, u32 from, u32 count; state bytes
@@ -43,6 +43,9 @@ const (
 
 // askFork is only for an engine that has a fork block. Its body is a u64 source and a u32 count, and then that of askNewState.
 const askFork = 'B'
+
+// askSide is only for an engine that overlaps. Both bodies are empty, and the reply comes with a socket: see side.go.
+const askSide = 'A'
 
 // askShared wraps a run, an export or an import whose payloads are in shared memory. Only an engine
 // that has offered some gets it. Its body has, as u32, the size of the request's payload and the offset

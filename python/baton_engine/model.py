@@ -188,6 +188,11 @@ class Engine(ABC, Generic[StateT]):
     limits: Limits = Limits()
     fork_block: int = 0
     """The positions that fork shares as a whole: a power of two up to 4096, or 0 if there is no fork."""
+    overlaps: bool = False
+    """A second thread makes every call but run, so copies go on while a device computes.
+
+    export and fork may then read positions that a state has already, while run adds more to it.
+    """
 
     @abstractmethod
     def new_state(self, sampling: Sampling) -> StateT:

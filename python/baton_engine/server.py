@@ -5,31 +5,11 @@ import os
 import socket
 import sys
 import threading
-import weakref
 from pathlib import Path
 from typing import NoReturn
 
 from .session import ModelFactory, Session
-
-owned: weakref.WeakSet[socket.socket] = weakref.WeakSet()
-
-
-def own(opened: socket.socket) -> socket.socket:
-    """Keep a socket from the engine's workers, and from its socket.setdefaulttimeout."""
-    opened.settimeout(None)
-    opened.set_inheritable(False)
-    owned.add(opened)
-    return opened
-
-
-def close_owned() -> None:
-    """A forked worker that held these would make a dead engine seem alive, to baton and to its successor."""
-    for opened in owned:
-        if opened.fileno() >= 0:
-            os.close(opened.detach())  # close() would wait for the socket's reader
-
-
-os.register_at_fork(after_in_child=close_owned)
+from .sockets import own
 
 
 def serve(make_model: ModelFactory, path: str | None = None) -> None:

@@ -1,9 +1,11 @@
 """One connection from baton. docs/engine-protocol.md describes the protocol."""
 
+import contextlib
 import dataclasses
 import json
 import socket
 import struct
+import threading
 import traceback
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
@@ -22,6 +24,7 @@ from .model import (
     Step,
     StepError,
 )
+from .sockets import own
 
 PROTOCOL = 1
 OPTIONAL = (
@@ -89,12 +92,15 @@ class Session:
         self.states: dict[int, State] = {}
         self.parsers: dict[int, Parser] = {}
         self.memory: SharedMemory | None = None
+        self.side: tuple[socket.socket, threading.Thread] | None = None
+        self.to_pass: socket.socket | None = None  # goes with the next reply
         self.handlers: dict[bytes, Callable[..., Buffer | None]] = {
             b"D": self.describe,
             b"V": self.vocabulary,
             b"T": self.encode,
             b"M": self.encode_chat,
             b"L": self.load,
+            b"A": self.open_side,
             b"N": self.new_state,
             b"B": self.fork,
             b"R": self.run,
@@ -112,14 +118,42 @@ class Session:
     def serve(self, connection: socket.socket) -> None:
         """Answer requests until baton hangs up."""
         try:
+            self.answer_until_hangup(connection)
+        finally:
+            self.close_side()
+            for state in self.states.values():
+                state.close()
+
+    def answer_until_hangup(self, connection: socket.socket) -> None:
+        try:
             self.answer_requests(connection)
         except ConnectionError:
             pass  # baton died during a call
         finally:
             if self.memory:
                 self.memory.close()
-            for state in self.states.values():
-                state.close()
+
+    def open_side(self, _: memoryview) -> None:
+        """Start a second connection to the same engines and states, with a thread and a memory of its own."""
+        side = Session(self.make_model)
+        side.engines, side.states, side.memory = self.engines, self.states, share_memory()
+        ours, self.to_pass = map(own, socket.socketpair())
+
+        def serve_side() -> None:
+            with ours:
+                side.answer_until_hangup(ours)
+
+        thread = threading.Thread(target=serve_side, daemon=True)
+        self.side = ours, thread
+        thread.start()
+
+    def close_side(self) -> None:
+        """Wait for its last call, so that no state is closed under it."""
+        if self.side:
+            connection, thread = self.side
+            with contextlib.suppress(OSError):  # the thread has closed it
+                connection.shutdown(socket.SHUT_RDWR)
+            thread.join()
 
     def answer_requests(self, connection: socket.socket) -> None:
         with connection.makefile("rb", buffering=1 << 16) as reader:
@@ -134,7 +168,13 @@ class Session:
 
     def send(self, connection: socket.socket, kind: bytes, body: Buffer) -> None:
         header = HEADER.pack(kind, len(body))
-        if self.memory and (offer := self.memory.update_offer()):
+        if self.to_pass:
+            with self.to_pass as passed:
+                header, self.to_pass = (
+                    header[socket.send_fds(connection, [header], [passed.fileno()]) :],
+                    None,
+                )
+        elif self.memory and (offer := self.memory.update_offer()):
             header = header[socket.send_fds(connection, [header], [offer.fileno()]) :]
         if len(body) > JOIN_BYTES:
             connection.sendall(header)
@@ -227,11 +267,14 @@ class Session:
         self.memory = self.memory or share_memory()
         limits = engine.limits
         reply = PAIR.pack(limits.steps, limits.positions)
-        if limits.slice or limits.capacity or engine.fork_block:  # an older baton takes only the first pair
-            reply += PAIR.pack(limits.slice, limits.capacity)
-        if engine.fork_block:
-            reply += NUMBER.pack(engine.fork_block)
-        return reply
+        later = [
+            PAIR.pack(limits.slice, limits.capacity),
+            NUMBER.pack(engine.fork_block),
+            NUMBER.pack(engine.overlaps),
+        ]
+        while later and not any(later[-1]):  # an older baton refuses what it does not know
+            later.pop()
+        return reply + b"".join(later)
 
     def new_state(self, body: memoryview) -> None:
         state, stage, sampling = unpack_new_state(body)
