@@ -25,6 +25,9 @@ const (
 	jobReturned       // it has failed, and waits for the other job
 )
 
+// Watched reports whether the job needs the engine alone.
+func (j *Job) Watched() bool { return j.watched }
+
 // otherThan returns the job that may run beside one.
 func (h *Holder) otherThan(job *Job) *Job {
 	if job == &h.side {

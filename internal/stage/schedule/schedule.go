@@ -34,11 +34,12 @@ const (
 )
 
 type scheduler struct {
-	holder   *holder.Holder
-	spec     model.Spec
-	limits   model.Limits // with no zeroes
-	stage    int
-	overlaps bool // see side.go
+	holder *holder.Holder
+	spec   model.Spec
+	limits model.Limits // with no zeroes
+	stage  int
+	// overlaps says whether transfers go beside calls at present, and mayOverlap whether the engine allows it. See side.go.
+	overlaps, mayOverlap bool
 	// stepBytes and copyBytes are the size of a position in a call and in a transfer.
 	stepBytes, copyBytes int
 
@@ -85,7 +86,8 @@ type job struct {
 func New(h *holder.Holder) holder.Scheduler {
 	c := h.Config()
 	s := &scheduler{
-		holder: h, spec: c.Spec, stage: c.Stage, limits: c.Limits, overlaps: c.Overlaps, lag: pace.Standing{Period: 250 * time.Millisecond},
+		holder: h, spec: c.Spec, stage: c.Stage, limits: c.Limits, lag: pace.Standing{Period: 250 * time.Millisecond},
+		overlaps: c.Overlaps, mayOverlap: c.Overlaps,
 		run:       warmedUp(&c),
 		stepBytes: max(c.Spec.InBytes(c.Stage), c.Spec.OutBytes(c.Stage)), copyBytes: wire.CopyBytes(c.Spec, c.Stage),
 	}
@@ -174,6 +176,7 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 		s.topUpWithBatch(0, now)
 	}
 	if steps, positions := s.holder.Job().Size(); steps > 0 {
+		s.overlaps = s.mayOverlap && !s.holder.Job().Watched()
 		return s.run.most(positions)
 	}
 	return s.expectedOfTransfers(&s.job)

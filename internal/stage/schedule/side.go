@@ -8,6 +8,9 @@ import (
 
 // This file fills the side job, for an engine that moves state beside its calls. That job gets the imports that
 // streams wait for, and then the transfers that are paced, a piece at a time.
+//
+// A watched call has the engine alone, as does every call of a prompt whose holder has died. Those follow each other
+// at once, and would leave the side job no time. So after one, transfers take turns with calls, as with any engine.
 
 // importsTakeTurns reports whether the main job has imports to make.
 func (s *scheduler) importsTakeTurns() bool { return !s.overlaps && s.imports.Len() > 0 }

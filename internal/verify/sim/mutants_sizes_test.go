@@ -14,7 +14,16 @@ var sizesMutants = []policyMutant{
 		{"stage/holder/grants.go", "w.earned.Confirm(bytes,", "w.earned.Confirm(0,"},
 	}},
 	{"transfers beside calls", "TestACopyIsRemadeBesideTheCallsAtTheNetworksRate", []patch{
-		{"stage/schedule/schedule.go", "overlaps: c.Overlaps,", ""},
+		{"stage/schedule/schedule.go", "overlaps: c.Overlaps, mayOverlap: c.Overlaps,", ""},
+	}},
+	{"turns between watched calls", "TestAnHeirsPromptWaitsForAStandbyThatDoesNotGain", []patch{
+		{"stage/schedule/schedule.go", " && !s.holder.Job().Watched()", ""},
+	}},
+	{"a new standby is excused its start", "TestAnHeirsPromptGoesOnWhileItsNewStandbyGains", []patch{
+		{"stage/holder/scheduler.go", "max(f.levelAt-b.released, 0)", "0"},
+	}},
+	{"costs from the warm-up", "TestAColdPipelineSoonFillsItsCalls", []patch{
+		{"stage/schedule/cost.go", "tried >= 2", "tried < 0"},
 	}},
 	{"level standbys", "TestTheHeirsOfADeviceComputeNothingAgain", []patch{
 		{"stage/schedule/transfers.go", "min(v.Lag, s.leastLag())", "min(v.Lag, piece)"},

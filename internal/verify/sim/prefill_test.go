@@ -44,7 +44,7 @@ func loseAPrompt(t *testing.T, exportPace time.Duration) (delay time.Duration, u
 
 func TestAnHeirsPromptGoesOnWhileItsNewStandbyGains(t *testing.T) {
 	t.Parallel()
-	if delay, _ := loseAPrompt(t, 300*time.Microsecond); delay > 900*time.Millisecond {
+	if delay, _ := loseAPrompt(t, 100*time.Microsecond); delay > 900*time.Millisecond {
 		t.Error("want at most 900 ms")
 	}
 }
