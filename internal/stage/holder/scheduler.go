@@ -234,6 +234,9 @@ func (h *Holder) workOf(b *binding) Work {
 
 // schedule offers a binding to the scheduler if it has work.
 func (h *Holder) schedule(b *binding, now clock.Time) {
+	if b.drafts != nil {
+		h.keepDrafts(b, now)
+	}
 	if b.turn != turnIdle {
 		return
 	}
