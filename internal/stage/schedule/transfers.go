@@ -229,7 +229,8 @@ func (s *scheduler) fillExports(job *job, least uint8) {
 }
 
 func (s *scheduler) addExport(job *job, e holder.Export, paced bool) {
-	count := s.holder.AddExport(e, s.transferLimit(&s.export, paced, job == &s.side && !e.Watched()))
+	beside := job == &s.side && !e.Watched() || s.mayOverlap && paced && e.Repeats() // the rest can ride
+	count := s.holder.AddExport(e, s.transferLimit(&s.export, paced, beside))
 	s.countTransfer(job, &s.export, count)
 	if e.IsCopy() {
 		job.unsent += max(count-s.holder.PieceSize(), 0)
@@ -314,7 +315,7 @@ func (s *scheduler) finishTransfers(job *job, took time.Duration, failed bool, n
 		s.shareCosts()
 	}
 	rest := took // so prompts get the engine in between
-	if s.overlaps {
+	if job == &s.side {
 		rest = 0
 	}
 	if job.background {

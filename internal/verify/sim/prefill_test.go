@@ -44,8 +44,8 @@ func loseAPrompt(t *testing.T, exportPace time.Duration) (delay time.Duration, u
 
 func TestAnHeirsPromptGoesOnWhileItsNewStandbyGains(t *testing.T) {
 	t.Parallel()
-	if delay, _ := loseAPrompt(t, 100*time.Microsecond); delay > 900*time.Millisecond {
-		t.Error("want at most 900 ms")
+	if delay, _ := loseAPrompt(t, 100*time.Microsecond); delay > 1700*time.Millisecond {
+		t.Error("want at most 1.7 s, of which half is the exports of the rest")
 	}
 }
 
