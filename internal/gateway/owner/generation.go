@@ -245,7 +245,7 @@ func (g *Generation) Resumable() bool { return g.resumable }
 func (g *Generation) Findable() bool {
 	moving := func(s slot) bool {
 		changes := slices.ContainsFunc(s.copies, func(b *Binding) bool { return b.announcedAt > 0 || len(s.copies) > 1 && b.peer.draining })
-		return s.current.phase != serving || changes
+		return s.current.phase != serving || g.replays(s) || changes
 	}
 	return g.id == 0 || g.Length() > g.movedAt && !slices.ContainsFunc(g.slots, moving)
 }

@@ -295,3 +295,6 @@ func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 	o.lose(b, reasons[m.Cause], causeOf(m.Cause), Loss{Dropped: m}, now)
 	o.repair(g, now)
 }
+
+// replays reports whether a stage has outputs of an earlier generation that it has yet to release.
+func (g *Generation) replays(s slot) bool { return s.inherited >= g.Length() }

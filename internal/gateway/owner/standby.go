@@ -32,6 +32,11 @@ func (o *Owner) followEarlier(b *Binding, m *wire.Reused) {
 	}
 }
 
+// Replays reports whether a stage of a resume is ahead of the history. Its standby may be too, and cannot then be adopted.
+func (g *Generation) Replays(stage int) bool {
+	return g.slots[stage].reused >= g.known-1 && g.replays(g.slots[stage])
+}
+
 // keepsTurn reports whether a spare has enough of a finished turn to be worth storing it too.
 func (b *Binding) keepsTurn() bool { return b.role == wire.Copying && b.secured > 0 }
 

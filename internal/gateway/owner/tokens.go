@@ -132,7 +132,7 @@ func (o *Owner) endsText(g *Generation, token model.Token) bool {
 
 // noteCatchingUp is for a resume's next token.
 func (o *Owner) noteCatchingUp(g *Generation) {
-	if g.Fresh() {
+	if g.Fresh() || slices.ContainsFunc(g.slots, g.replays) {
 		o.config.Policy.Changed(g) // it may now adopt its standbys, which a second resume would not find
 	}
 	if g.unconfirmed == 0 && slices.ContainsFunc(g.slots, func(s slot) bool { return s.inherited > g.Length() }) {

@@ -56,9 +56,9 @@ func (s *Gateway) adoptStandby(p *place, awaited bool) bool {
 	return true
 }
 
-// adoptsInTime reports whether it has adopted that standby, or waits until the resume has found its state.
+// adoptsInTime reports whether it has adopted that standby, or waits until the resume has caught up with it.
 func (s *Gateway) adoptsInTime(p *place) bool {
-	waits := p.g.Seeks(p.stage) && s.earlierStandby(p) != nil && p.now-p.plan.launchedAt < 3*resumeTime
+	waits := (p.g.Seeks(p.stage) || p.g.Replays(p.stage)) && s.earlierStandby(p) != nil && p.now-p.plan.launchedAt < 3*resumeTime
 	return waits || s.adoptStandby(p, false)
 }
 

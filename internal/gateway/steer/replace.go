@@ -50,8 +50,8 @@ func (s *Gateway) replace(p *place) {
 
 // prepareHeir has a stage's spare get ready at once, or starts a rebuild. A stream waits, or soon will.
 func (s *Gateway) prepareHeir(p *place, lastResort bool) {
-	// Until a resume has a token, its old standby may be ahead of it, and is then of use only once the holder is lost.
-	if p.spare() == nil && (lastResort || !p.g.Fresh()) && s.adoptStandby(p, true) && p.g.Current(p.stage) != p.current {
+	// A resume's old standby may be ahead of it, and is then of use only once the holder is lost.
+	if p.spare() == nil && (lastResort || !p.g.Fresh() && !p.g.Replays(p.stage)) && s.adoptStandby(p, true) && p.g.Current(p.stage) != p.current {
 		return // it has taken over already
 	}
 	for _, b := range p.copies() { // they may have been lost too, and send no heartbeats that would show it
