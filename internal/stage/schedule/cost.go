@@ -51,6 +51,7 @@ type costModel struct {
 	// last and beforeLast are single calls, however long they took.
 	last, beforeLast sample
 	calls            int
+	firstSize        int // the positions that the warm-up allows a first call
 	holder.Cost
 }
 
@@ -60,9 +61,10 @@ func warmedUp(c *holder.Config) (m costModel) {
 	if c.WarmUpPace == 0 {
 		return m
 	}
-	if tried := min(c.WarmUpCall/c.WarmUpPace, warmSlice) / maxGrowth; tried >= 2 {
+	m.firstSize = min(int(c.WarmUpCall/c.WarmUpPace), warmSlice)
+	if tried := m.firstSize / maxGrowth; tried >= 2 {
 		m.small = sample{1, float64(c.WarmUpCall)}
-		m.large = sample{float64(tried), float64(c.WarmUpCall + tried*c.WarmUpPace)}
+		m.large = sample{float64(tried), float64(c.WarmUpCall + time.Duration(tried)*c.WarmUpPace)}
 		m.recent = m.small
 		m.fit()
 	}
@@ -133,7 +135,7 @@ func (c *costModel) most(positions int) time.Duration {
 // positionsIn is how many positions add some time to a call, as far as the calls so far can tell.
 func (c *costModel) positionsIn(d time.Duration) int {
 	if c.isBlank() {
-		return firstSlice
+		return max(firstSlice, c.firstSize)
 	}
 	growth := float64(maxGrowth)
 	if !c.knowsSlope() && c.large.time > float64(maxBulkTime)/2 {
@@ -158,6 +160,9 @@ type sizes struct {
 func (s *scheduler) resize() {
 	run, z := &s.run, &s.sizes
 	call := run.call()
+	if run.isBlank() && run.firstSize > firstSlice { // an heir's first call is often a repair
+		call = s.holder.Config().WarmUpCall
+	}
 	z.bytes = minCallBytes + min(int(call/holder.ByteTime), int(s.holder.Memory()/callShare))
 	least := min(s.limits.Slice, s.limits.Positions)
 	z.bytes = max(z.bytes, least*s.stepBytes)

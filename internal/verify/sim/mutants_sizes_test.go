@@ -16,7 +16,7 @@ var sizesMutants = []policyMutant{
 	{"transfers beside calls", "TestACopyIsRemadeBesideTheCallsAtTheNetworksRate", []patch{
 		{"stage/schedule/schedule.go", "overlaps: c.Overlaps, mayOverlap: c.Overlaps,", ""},
 	}},
-	{"turns between watched calls", "TestAnHeirsPromptWaitsForAStandbyThatDoesNotGain", []patch{
+	{"turns between watched calls", "TestAPromptThatHasLostAHolderIsStillCopied", []patch{
 		{"stage/schedule/schedule.go", " && !s.holder.Job().Watched()", ""},
 	}},
 	{"a new standby is excused its start", "TestAnHeirsPromptGoesOnWhileItsNewStandbyGains", []patch{

@@ -19,16 +19,16 @@ func TestAColdPipelineSoonFillsItsCalls(t *testing.T) {
 	s.finish()
 }
 
-// loseAPrompt kills the holder of a prompt of 10 s when it is half done. It returns how much later the first
+// loseAPrompt kills the holder of a prompt of 10 s after some time. It returns how much later the first
 // token is for that, and the most that the heir had with no copy.
-func loseAPrompt(t *testing.T, exportPace time.Duration) (delay time.Duration, uncopied int) {
+func loseAPrompt(t *testing.T, after, exportPace time.Duration) (delay time.Duration, uncopied int) {
 	t.Helper()
 	const prompt, call = 10_000, 250
 	s := newScript(t, replicas(3), largeModel, overlapping, standbys, func(s *setup) {
 		s.stages, s.cost, s.device.limits.Positions, s.stateBytes = 1, 600*time.Microsecond, call, 1<<10
 	})
 	began, c := s.now, s.request(prompt, 2)
-	s.runFor(5 * time.Second)
+	s.runFor(after)
 	heir := s.spareOf(c, 0)
 	heir.engine.exportPace = exportPace
 	s.kill(s.at(c, 0))
@@ -44,14 +44,22 @@ func loseAPrompt(t *testing.T, exportPace time.Duration) (delay time.Duration, u
 
 func TestAnHeirsPromptGoesOnWhileItsNewStandbyGains(t *testing.T) {
 	t.Parallel()
-	if delay, _ := loseAPrompt(t, 100*time.Microsecond); delay > 1700*time.Millisecond {
+	if delay, _ := loseAPrompt(t, 5*time.Second, 100*time.Microsecond); delay > 1700*time.Millisecond {
 		t.Error("want at most 1.7 s, of which half is the exports of the rest")
 	}
 }
 
 func TestAnHeirsPromptWaitsForAStandbyThatDoesNotGain(t *testing.T) {
 	t.Parallel()
-	if _, uncopied := loseAPrompt(t, 2*time.Millisecond); uncopied > 6000 {
+	if _, uncopied := loseAPrompt(t, 5*time.Second, 2*time.Millisecond); uncopied > 6000 {
 		t.Error("want at most the 5,000 of the loss, and a second's more")
+	}
+}
+
+// Each of the heir's calls has the engine alone, and it has imported nothing that could go beside them.
+func TestAPromptThatHasLostAHolderIsStillCopied(t *testing.T) {
+	t.Parallel()
+	if _, uncopied := loseAPrompt(t, 250*time.Millisecond, 0); uncopied > 1500 {
+		t.Error("want at most 1,500")
 	}
 }
