@@ -56,10 +56,10 @@ func TestAnHeirsPromptWaitsForAStandbyThatDoesNotGain(t *testing.T) {
 	}
 }
 
-// Each of the heir's calls has the engine alone, and it has imported nothing that could go beside them.
+// Each of the heir's calls has the engine alone, and it has imported little that could go beside them.
 func TestAPromptThatHasLostAHolderIsStillCopied(t *testing.T) {
 	t.Parallel()
-	if _, uncopied := loseAPrompt(t, 250*time.Millisecond, 0); uncopied > 1500 {
-		t.Error("want at most 1,500")
+	if _, uncopied := loseAPrompt(t, 250*time.Millisecond, 0); uncopied > 600 {
+		t.Error("want at most 600, which is under three calls")
 	}
 }
