@@ -3,8 +3,10 @@ package resume
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -65,7 +67,7 @@ type gateway struct {
 	carrier *carrier
 	stop    context.CancelFunc
 	asking  atomic.Int32        // our requests that it has yet to answer
-	moving  atomic.Int32        // our streams that it has shed, until they go on
+	moving  atomic.Int32        // our streams that it has shed, until they are accepted elsewhere
 	turns   *semaphore.Weighted // see awaitTurn
 
 	// The rest is guarded by the watch's lock.
@@ -94,6 +96,7 @@ type gateway struct {
 	hangUpPulse    context.CancelCauseFunc
 	shunnedUntil   time.Duration
 	retired        bool
+	died           bool // its address refuses connections, and it had not been silent before
 	connections    map[*connection]struct{}
 }
 
@@ -132,6 +135,7 @@ func (w *watch) add(t target, ip string) {
 func (w *watch) learn(g *gateway, now state, b beat, cause error) {
 	w.mu.Lock()
 	before := g.state
+	g.died = errors.Is(cause, syscall.ECONNREFUSED) && (g.died || g.quiet <= deathShows)
 	if b.Ready && !g.beat.Ready {
 		close(w.recovered)
 		w.recovered = make(chan struct{})

@@ -141,6 +141,13 @@ func (w *watch) shed(g *gateway) {
 	}
 }
 
+// endMove is for a connection that is closed, once its stream has been accepted elsewhere or has ended.
+func (c *connection) endMove() {
+	if c.shed {
+		c.gateway.moving.Add(-1)
+	}
+}
+
 // avoids reports whether a gateway comes after its peers for its lag. For a stream that has lost its
 // gateway, the lag only counts in [search.wait]: the line at the others may be far longer.
 func (s *search) avoids(g *gateway) bool { return g.lags() && !s.stranded() }

@@ -37,11 +37,11 @@ func TestAllPoolsTogetherMoveAsManyAtOnceAsTheLagIsWorth(t *testing.T) {
 	for _, pools := range []int{2, 8, 32} {
 		synctest.Test(t, func(t *testing.T) {
 			a, b := newFake(), newFake()
-			b.gap = time.Second // so that no move ends
+			b.answersAfter = time.Second // so that no move ends
 			manyPools(t, pools, 640/pools, a, b)
 			b.with(func() { b.beat.Live = 0 })
 			a.lag(moveTime + 64*resumeTime)
-			if time.Sleep(b.gap); b.postCount() < 56 || b.postCount() > 64+pools {
+			if time.Sleep(b.answersAfter); b.postCount() < 56 || b.postCount() > 64+pools {
 				t.Errorf("%d pools moved %d streams at once, want about 64", pools, b.postCount())
 			}
 		})

@@ -40,9 +40,11 @@ type fake struct {
 	cells      []string // that each post named
 	sendsTo    string   // the cell to which it sends posts that name one, unless ""
 
-	late      time.Duration      // is added to every stream's gap
-	heldUntil map[bool]time.Time // see hold
-	cutsAfter time.Duration      // how long each stream lasts, unless 0
+	answersAfter time.Duration      // for each post
+	queuesUntil  chan struct{}      // the next post waits for this, and then loses its connection
+	late         time.Duration      // is added to every stream's gap
+	heldUntil    map[bool]time.Time // see hold
+	cutsAfter    time.Duration      // how long each stream lasts, unless 0
 }
 
 const streamTokens = 20
@@ -124,6 +126,9 @@ func (f *fake) RoundTrip(r *http.Request) (*http.Response, error) {
 		return answer(http.StatusNotFound)
 	case !pulse:
 		f.posts++
+		if !f.queue(ctx) {
+			return nil, io.ErrUnexpectedEOF
+		}
 		refusals, _ := strconv.Atoi(r.Header.Get(RefusedHeader))
 		f.refusedFor += refusals
 		f.firsts += len(r.Header[ticket.FirstHeader])
@@ -150,6 +155,21 @@ func (f *fake) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	header := http.Header{StartHeader: {"start"}, "Baton-Protocol": {f.protocol}, processHeader: {f.process}}
 	return &http.Response{StatusCode: http.StatusOK, Header: header, Body: body}, nil
+}
+
+// queue keeps a post waiting, and reports whether it is to be answered. The caller holds the lock.
+func (f *fake) queue(ctx context.Context) bool {
+	lost, wait := f.queuesUntil, f.answersAfter
+	if lost == nil && wait == 0 {
+		return true
+	}
+	f.queuesUntil = nil
+	f.mu.Unlock()
+	defer f.mu.Lock()
+	if sleep(ctx, wait, nil); lost != nil {
+		<-lost
+	}
+	return lost == nil
 }
 
 func (f *fake) sendBeats(ctx context.Context, w io.Writer) {

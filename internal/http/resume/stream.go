@@ -78,9 +78,8 @@ type Stream struct {
 	due    []Event
 	err    error
 
-	shedFrom *gateway // until it has gone on
-	resumes  int
-	strays   int // earlier tries of its own, each of which could still take its place once
+	resumes int
+	strays  int // earlier tries of its own, each of which could still take its place once
 	// mayBeBilled means that one of them may have reached a gateway.
 	mayBeBilled bool
 	inDoubt     bool // see begin
@@ -225,34 +224,16 @@ func (s *Stream) noteToken(token model.Token, cursor []byte) {
 	s.cursor = append(s.cursor[:0], cursor...)
 	s.lostFor, s.pause, s.cuts = 0, 0, 0
 	s.conn.movable.Store(true)
-	s.endMove()
 	if s.strays <= 0 && !s.started.Load() {
 		s.started.Store(true)
 	}
 }
 
-// closeConnection returns how long it had been silent.
-func (s *Stream) closeConnection() time.Duration {
-	quiet := s.conn.close() // after which the watch sheds it no more
-	if s.conn.shed {
-		s.endMove()
-		s.shedFrom = s.conn.gateway
-	}
-	return quiet
-}
-
-func (s *Stream) endMove() {
-	if s.shedFrom != nil {
-		s.shedFrom.moving.Add(-1)
-		s.shedFrom = nil
-	}
-}
-
 func (s *Stream) end(err error) {
 	if s.conn != nil {
-		s.closeConnection()
+		s.conn.close()
+		s.conn.endMove()
 	}
-	s.endMove()
 	s.conn, s.err = nil, s.orSuperseded(err)
 	s.watch.count(s.counts.ending(s.err))
 	s.release()
@@ -300,8 +281,8 @@ func (s *Stream) connect(lost *connection) error {
 		s.watch.noteVerdict(&request, err)
 	}
 	s.strays += pass.strays
-	s.mayBeBilled = s.mayBeBilled || pass.sent
-	s.inDoubt = s.inDoubt || err != nil && pass.leavesDoubt(err)
+	s.mayBeBilled = s.mayBeBilled || len(pass.sent) > 0
+	s.inDoubt = s.inDoubt || err != nil && pass.leavesDoubt(s.ctx, err)
 	if err != nil {
 		// A gateway of an earlier release may take the text.
 		s.prompt.whole = s.prompt.whole && !pass.rejected
@@ -336,7 +317,8 @@ func (s *Stream) body() []byte {
 // resume replaces a lost connection, or ends the stream.
 func (s *Stream) resume(cause error) {
 	lost := s.conn
-	wasted := s.closeConnection()
+	wasted := lost.close()
+	defer lost.endMove()
 	// A gateway that keeps a stream alive may be computing a long prompt. If one after another then cuts it, that is no chance.
 	if s.cuts++; s.cuts > leastTries {
 		now, _ := s.watch.now()
