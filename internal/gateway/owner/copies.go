@@ -127,9 +127,14 @@ func (o *Owner) DropSpare(g *Generation, stage int, now clock.Time) {
 	}
 }
 
-// Load has a copy leave the store. See wire.Load.
+// LoadedAsItWas reports whether a copy was loaded at once, and so may lack any amount of what its source has.
+func (b *Binding) LoadedAsItWas() bool {
+	return b.role == wire.Copying && b.loaded && b.loading == wire.AtOnce
+}
+
+// Load has a copy leave the store, or catch up after all. See wire.Load.
 func (o *Owner) Load(b *Binding, haste wire.Haste, now clock.Time) {
-	if !b.isCopy() || b.role != wire.Copying || b.loading >= haste {
+	if !b.isCopy() || b.role != wire.Copying || b.loading >= haste && (haste != wire.CatchingUp || !b.LoadedAsItWas()) {
 		return
 	}
 	b.loading, b.loaded = haste, false

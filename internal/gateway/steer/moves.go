@@ -75,11 +75,10 @@ func (s *Gateway) needsNoCopy(p *place) bool {
 	if b := s.destination(p); b != nil && s.isNear(p, b) {
 		return true
 	}
-	// What a slow holder would take says little of a peer. A stream that has begun waits for a rebuild,
-	// so that must take less than one more call would here, with those that are ahead of it.
+	// What a slow holder would take says little of a peer. A stream that has begun waits for a rebuild, and for those ahead of it.
 	quick := func(h *health.Holder) bool {
 		rebuilt := s.fleet.RebuildQueue(h, p.now) + time.Duration(p.g.Length())*h.Report.Bulk
-		sooner := inPrompt(p.g) || h != p.holder && h.Verdict == health.Serving && rebuilt < p.holder.Report.RecentTime
+		sooner := inPrompt(p.g) || h != p.holder && h.Verdict == health.Serving && rebuilt < p.patience()
 		return sooner && (h == p.holder || h.Report.Bulk > 0) && movable(p.g, h)
 	}
 	return s.mayRebuildEarly(p) && slices.ContainsFunc(s.fleet.Column(p.stage), quick)
@@ -88,9 +87,30 @@ func (s *Gateway) needsNoCopy(p *place) bool {
 // isNear reports whether a stream would hardly wait for a copy. One whose source was still loading has
 // once caught up, and may be far behind.
 func (s *Gateway) isNear(p *place, b *owner.Binding) bool {
-	wait := placement.RebuildTime(at(b), p.g.Delivered()-b.Has()) + s.fleet.RebuildQueue(at(b), p.now)
+	return b.Ready() && (p.g.Fresh() || p.lacking(b)+s.fleet.RebuildQueue(at(b), p.now) < p.patience())
+}
+
+// lacking is how long a copy would take to compute what it lacks.
+func (p *place) lacking(b *owner.Binding) time.Duration {
+	return placement.RebuildTime(at(b), p.g.Delivered()-b.Has())
+}
+
+// patience is how long a stream may wait for an heir: briefly, or for as long as its slow holder makes it wait.
+func (p *place) patience() time.Duration {
 	staying := max(p.holder.Report.RecentTime+p.holder.Report.Lag, p.now-p.g.ProgressAt())
-	return b.Ready() && (p.g.Fresh() || wait < min(max(staying, shortWait), maxMovedRebuild))
+	return min(max(staying, shortWait), maxMovedRebuild)
+}
+
+// awaitHeir is for a stage on a slow holder, while no heir could go on soon. The stream must not stop to wait for
+// that holder's exports, so a copy takes over only once it has caught up, or once its own holder has time for the rest.
+func (s *Gateway) awaitHeir(p *place) {
+	switch b := s.destination(p); {
+	case b != nil && b.Ready() && !isRebuild(b) && p.lacking(b) < shortWait:
+	case b != nil && b.LoadedAsItWas():
+		s.Load(b, wire.CatchingUp, p.now)
+	default:
+		s.drain(p)
+	}
 }
 
 // moveWithoutCopy moves a stage off a holder that is failing, and so would be slow to copy. As in a failover,

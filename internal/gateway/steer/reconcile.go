@@ -95,7 +95,9 @@ func (s *Gateway) reconcileStage(p *place) {
 		s.moveWithoutCopy(p)
 	case p.awaitsRebuild() && s.mayRebuildEarly(p) && !p.plan.isolated(p.stage):
 		s.raceRebuild(p)
-	case verdict == health.Slow || verdict == health.Draining:
+	case verdict == health.Slow:
+		s.awaitHeir(p)
+	case verdict == health.Draining:
 		s.drain(p)
 	case p.plan.isolated(p.stage): // it stays where it is
 		s.protect(p)
