@@ -75,10 +75,11 @@ func (s *Gateway) needsNoCopy(p *place) bool {
 	if b := s.destination(p); b != nil && s.isNear(p, b) {
 		return true
 	}
-	// What a slow holder would take says little of a peer. A stream that has begun waits for a rebuild, and for those ahead of it.
+	// What a slow holder would take says little of a peer. A stream that has begun waits for a rebuild,
+	// so that must take less than one more call would here, with those that are ahead of it.
 	quick := func(h *health.Holder) bool {
 		rebuilt := s.fleet.RebuildQueue(h, p.now) + time.Duration(p.g.Length())*h.Report.Bulk
-		sooner := inPrompt(p.g) || h != p.holder && h.Verdict == health.Serving && rebuilt < p.patience()
+		sooner := inPrompt(p.g) || h != p.holder && h.Verdict == health.Serving && rebuilt < p.holder.Report.RecentTime
 		return sooner && (h == p.holder || h.Report.Bulk > 0) && movable(p.g, h)
 	}
 	return s.mayRebuildEarly(p) && slices.ContainsFunc(s.fleet.Column(p.stage), quick)
