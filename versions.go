@@ -123,8 +123,11 @@ func (g *Gateway) mayStrandResumes() bool {
 // Here its resume would be refused, or would run steps again. A server should pass it on, since a client
 // behind a load balancer cannot choose its gateway. One that cannot be reached as privately as the links is left out.
 func (g *Gateway) GatewaysFor(cursor, client string) (gateways []OtherGateway) {
+	if !g.others.anyGateway.Load() {
+		return nil
+	}
 	origin, ok := g.cursors.OriginOf(cursor, client)
-	if !ok || !g.others.anyGateway.Load() {
+	if !ok {
 		return nil
 	}
 	var others []foreigner

@@ -94,7 +94,7 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 		choices.Admit(w, c.generation.SiblingPass(), c.wantsEvents())
 	}
 	var opening []byte
-	if s.sendsPrompt(c, r) {
+	if c.sendsPrompt(r) {
 		opening = c.promptLines(&s.spec)
 	}
 	c.Prompt = nil // the generation has its own

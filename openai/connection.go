@@ -81,8 +81,18 @@ func (c *connection) Read(p []byte) (int, error) {
 	if n > 0 && !c.hasTurn.Load() {
 		c.hasTurn.Store(true)
 		c.turns.await(p[:n])
+		growStack(n)
 	}
 	return n, err
+}
+
+// growStack has a request's stack reach its usual size while it has few frames. Go would otherwise
+// move it twice, the second time with dozens, which is a tenth of what accepting a resume costs.
+//
+//go:noinline
+func growStack(n int) byte {
+	var room [10 << 10]byte
+	return room[n%len(room)]
 }
 
 // delivered is [rawio.Delivered].

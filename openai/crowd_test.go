@@ -121,10 +121,11 @@ func serveShared(b *testing.B, node baton.Node, m *fake.Model) (sessions []*mux.
 
 // resumer is a client that costs little.
 type resumer struct {
-	opening, request, cursor []byte
-	seen                     []model.Token
-	stream                   *mux.Stream
-	lines                    *bufio.Reader
+	prompt, request, cursor []byte
+	packed                  []byte // once the first gateway has given it
+	seen                    []model.Token
+	stream                  *mux.Stream
+	lines                   *bufio.Reader
 }
 
 func newResumer(spec model.Spec, seed uint64) *resumer {
@@ -132,19 +133,20 @@ func newResumer(spec model.Spec, seed uint64) *resumer {
 	for i := range prompt {
 		prompt[i] = model.Token(random.IntN(spec.Vocabulary))
 	}
-	r := &resumer{lines: bufio.NewReader(nil)}
-	r.opening = fmt.Appendf(nil, `{"model":%q,"stream":true,"resumable":true,"return_token_ids":true,"ignore_eos":true,"max_tokens":2000,"prompt":[%s]`,
-		spec.Name, resume.AppendTokens(nil, prompt))
+	r := &resumer{lines: bufio.NewReaderSize(nil, 2*writeBytes)}
+	r.prompt = fmt.Appendf(nil, `"prompt":[%s]`, resume.AppendTokens(nil, prompt))
 	r.prepare()
 	return r
 }
 
 func (r *resumer) prepare() {
-	body, cursor := fmt.Appendf(nil, `%s,"seen_token_ids":[%s]}`, r.opening, resume.AppendTokens(nil, r.seen)), ""
-	if r.cursor != nil {
-		cursor = fmt.Sprintf("%s: %s\r\n", cursorHeader, r.cursor)
+	if r.packed != nil {
+		r.prompt = fmt.Appendf(nil, `%q:%q`, packedField, r.packed)
 	}
-	r.request = fmt.Appendf(r.request[:0], "POST /v1/completions HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n%sContent-Length: %d\r\n\r\n%s", cursor, len(body), body)
+	body := fmt.Appendf(nil, `{"model":"fake","stream":true,"resumable":true,"return_token_ids":true,"ignore_eos":true,"max_tokens":2000,%s,"seen_token_ids":[%s]}`,
+		r.prompt, resume.AppendTokens(nil, r.seen))
+	r.request = fmt.Appendf(r.request[:0], "POST /v1/completions HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n%s: keep\r\n%s: %s\r\nContent-Length: %d\r\n\r\n%s",
+		promptHeader, cursorHeader, r.cursor, len(body), body)
 }
 
 // ask returns once a gateway has accepted the request.
@@ -175,6 +177,8 @@ func (r *resumer) read(b *testing.B, tokens int) {
 		}
 		if cursor, found := bytes.CutPrefix(line, []byte("id: ")); found {
 			r.cursor = append(r.cursor[:0], bytes.TrimSpace(cursor)...)
+		} else if part, found := bytes.CutPrefix(line, []byte("prompt: ")); found {
+			r.packed = append(r.packed, bytes.TrimSpace(part)...)
 		} else if _, list, found := bytes.Cut(line, []byte(`"token_ids":[`)); found {
 			token, _ := cutNumber(list[:bytes.IndexByte(list, ']')])
 			r.seen, tokens = append(r.seen, model.Token(token)), tokens-1

@@ -7,11 +7,13 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"fernhollow.example/baton/model"
 )
 
-// This file lets a client keep its prompt's tokens, and resume with those in place of the text. One
-// engine would otherwise have to tokenize all the prompts of a lost gateway while their clients wait.
+// This file lets a client keep its prompt's tokens, and resume with those in place of the text. A gateway
+// would otherwise have to parse and tokenize all the prompts of a lost one while their clients wait.
 // The cursor covers the prompt, so a client cannot bring another. With other stop tokens, it could only end its own answer elsewhere.
 
 const (
@@ -20,10 +22,9 @@ const (
 	packedField  = "packed_prompt"
 )
 
-// sendsPrompt reports whether a stream begins with its prompt's tokens. A tokenizer in this process has no line to spare.
-func (s *Server) sendsPrompt(c *completion, r *http.Request) bool {
-	_, queued := s.tokenizer.(model.QueuedTokenizer)
-	return queued && c.Resumable && !c.packed && r.Header.Get(promptHeader) == "keep"
+// sendsPrompt reports whether a stream begins with its prompt's tokens.
+func (c *completion) sendsPrompt(r *http.Request) bool {
+	return c.Resumable && !c.packed && r.Header.Get(promptHeader) == "keep"
 }
 
 // checkPackedFields spares the engine the fields that a signed cursor covers, since they passed when it was issued.
@@ -60,16 +61,24 @@ func appendVarints(dst []byte, tokens []model.Token) []byte {
 	return dst
 }
 
+func countVarints(raw []byte) (count int) {
+	for _, b := range raw {
+		count += int(^b >> 7)
+	}
+	return count
+}
+
 func (r *request) unpackPrompt(member json.RawMessage, spec *model.Spec) (tokens []model.Token, err error) {
 	errMalformed := badField(packedField, "invalid_value", "must be what the stream's prompt lines had")
-	var text string
-	if json.Unmarshal(member, &text) != nil {
-		return nil, errMalformed
-	}
-	raw, err := base64.RawURLEncoding.DecodeString(text)
+	text, err := jsontext.AppendUnquote(make([]byte, 0, len(member)), member)
 	if err != nil {
 		return nil, errMalformed
 	}
+	raw, err := base64.RawURLEncoding.AppendDecode(nil, text)
+	if err != nil {
+		return nil, errMalformed
+	}
+	tokens = make([]model.Token, 0, min(countVarints(raw), spec.MaxPositions))
 	for len(raw) > 0 && len(tokens) < spec.MaxPositions {
 		token, size := binary.Uvarint(raw)
 		switch {

@@ -13,9 +13,7 @@ import (
 
 func TestAPackedPromptServesOnlyItsOwnCursor(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t).start(1)
-	c.tokenizer = queued{Tokenizer: c.tokenizer, wait: func(model.Asker, string) error { return nil }}
-	f := c.front()
+	f := newCluster(t).start(1).front()
 	wantSame(t, strings.Contains(f.post(ask(resumableEight)).body(), "prompt:"), false)
 	first := f.post(ask(resumableEight), promptHeader, "keep")
 	cursor, packed := first.Header.Get(startHeader), regexp.MustCompile(`^prompt: (\S+)\nprompt:\n`).FindStringSubmatch(first.body())[1]

@@ -6,8 +6,7 @@ import (
 	"fernhollow.example/baton/internal/http/jsonobject"
 )
 
-// promptHeader asks a gateway for the prompt's tokens. It sends them if its tokenizer is one that
-// a crowd of resumes would have to wait for.
+// promptHeader asks a gateway for the prompt's tokens, which cost a resume far less than its text.
 const promptHeader = "Baton-Prompt"
 
 // packedPrompt is those tokens, as the gateway spelt them.
