@@ -64,7 +64,8 @@ func (t *turns) await(beginning []byte) {
 	select {
 	case <-t.next:
 	default:
-		isNew := bytes.HasPrefix(beginning, []byte("POST")) && !bytes.Contains(bytes.ToLower(beginning), []byte("\nlast-event-id:"))
+		head, _, _ := bytes.Cut(beginning, []byte("\r\n\r\n"))
+		isNew := bytes.HasPrefix(head, []byte("POST")) && !bytes.Contains(bytes.ToLower(head), []byte("\nlast-event-id:"))
 		if isNew {
 			began := time.Now()
 			<-t.next

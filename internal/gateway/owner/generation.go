@@ -299,11 +299,7 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 
 // newHistory keeps one copy of a document, however many prompts begin with it.
 func (o *Owner) newHistory(prompt []model.Token) blocks.Array {
-	records := make([]byte, 0, len(prompt)*model.TokenBytes)
-	for _, token := range prompt {
-		records = binary.LittleEndian.AppendUint32(records, token)
-	}
-	return o.historyPool.NewSharedArray(records)
+	return o.historyPool.NewSharedArray(wire.BytesOf(prompt)) // which copies them
 }
 
 func (g *Generation) append(token model.Token) {
