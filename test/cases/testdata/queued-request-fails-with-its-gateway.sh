@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Two gateways behind a proxy are full. Ten requests wait for room, and then one gateway is killed. Neither had accepted any of them.
-# Right: each is refused with 429 within 10 s. CONTROL=1 has no queue.
+# Two gateways behind a proxy are full. Ten requests wait for room, and then one gateway freezes. Neither had accepted any of them.
+# Right: each is refused with 429 within 10 s. CONTROL=1 has no queue. With HIT=KILL the gateway dies instead, which is handled rightly.
 . "$(dirname "$0")/lib.sh"
 begin
 export BATON_STAGES=1 BATON_WORK=1 BATON_STEP_DELAY=100ms BATON_MAX_GENERATIONS=2
@@ -25,9 +25,9 @@ await 10 passed 1 long{1..4} || broken "the long streams did not start: $(outcom
 
 for name in late{1..10}; do ask "$name" "$name" 1000; done
 sleep 1
-signal KILL victim
+signal "${HIT:-STOP}" victim
 began=$(now)
 await 40 ended late{1..10}
 took=$(($(now) - began))
-[ "$(outcomes late{1..10})" = "10 overloaded" ] && [ $took -lt 10000 ] && right "all were refused, $took ms after the kill"
-fault "$took ms after the kill: $(outcomes late{1..10})"
+[ "$(outcomes late{1..10})" = "10 overloaded" ] && [ $took -lt 10000 ] && right "all were refused, $took ms after the signal"
+fault "$took ms after the signal: $(outcomes late{1..10})"
