@@ -212,7 +212,7 @@ type Answer struct {
 	Generation uint64
 	Role       Role
 	Length     int
-	// Rank is the highest that has sought the completion here. If that is another's, nothing was looked for.
+	// Rank is the highest that has sought the completion here. If that is another's, the holder has only looked, and taken nothing from it.
 	Rank uint64
 	// Superseded means that a stream that seems later has been here.
 	Superseded bool

@@ -115,10 +115,13 @@ func (h *Holder) answer(o *owner, m *wire.Question, now clock.Time) wire.Answer 
 		Newest: true, Resumes: m.AcceptedAt != 0, AcceptedAt: m.AcceptedAt, Rank: m.Rank,
 	}
 	answer.Rank, answer.Superseded = h.noteStream(o, resume, true, now)
+	answer.Transcribed = len(h.transcripts.byTag[m.Tag]) > 0
 	if answer.Superseded || answer.Rank != m.Rank {
+		if b := h.furthest(resume); b != nil { // a scout has no rank, and asks only once where the results are
+			answer.Length = b.begun()
+		}
 		return answer
 	}
-	answer.Transcribed = len(h.transcripts.byTag[m.Tag]) > 0
 	h.sendTranscripts(o, m.Generation, m.Tag, m.Known, now)
 	for _, b := range h.resumes.bindings[m.Tag] {
 		if b.generation != m.Generation || b.inherited > 0 { // the resume's own Bind may have come first

@@ -53,7 +53,7 @@ func TestAResumeFindsTheResultsOfAHolderThatHasReturned(t *testing.T) {
 	}
 	again, steps := s.stepsAgain(), s.count(record.Stepped, returned)
 	s.await("a step", func() bool { return s.count(record.Stepped, returned) > steps })
-	c.hangUp(0)
+	c.cutWithNoRest()
 	c.request.Seen = c.request.Seen[:len(c.request.Seen)-2]
 	c.via = second
 	c.connect()

@@ -245,13 +245,18 @@ func TestADrainStaysForAResumeThatItHasAnswered(t *testing.T) {
 // Results that were handed on come without their request. The last stage is lost, so the peer computes the earlier outputs again.
 func TestResultsThatWereHandedOnAreRefilledWithTheRequestsSampling(t *testing.T) {
 	for name, change := range map[string]func(*setup){"exact": func(*setup) {}, "inexact": inexact} {
-		for stage := range 2 {
+		for run := range 4 {
+			stage, finishes := run%2, run < 2 // a stream that finishes leaves only a transcript
 			s := newScript(t, replicas(2), change)
 			request := owner.Request{Prompt: randomPrompt(s.random, 20), MaxTokens: 20, Resumable: true}
 			request.Sampling.Seed = 7 << looseWordBits // lower bits would pass for whimsy
 			c := s.send(0, request)
 			s.awaitTokens(c, 1)
 			holders, unheard := s.holdersOf(c), c.stream
+			if !finishes {
+				s.next(record.Stepped, stage)
+				c.cutWithNoRest()
+			}
 			c.stream = nil
 			s.await("its end", func() bool { return unheard.ended })
 			holders[stage].drain()
@@ -307,9 +312,13 @@ func TestAResumeLeavesAnHeirThatNeverHadAnInput(t *testing.T) {
 	s.after(4*time.Second, s.block(unheard.gateway, heir))
 	length := unheard.generation.Length()
 	s.await("steps elsewhere", func() bool { return unheard.generation.Length() > length+10 })
+	since := len(s.record)
+	s.next(record.Stepped, 0)
 	c.connect()
 	redone := s.finish().RedoneSteps
 	s.expect(redone <= 1, "measured: %d steps were redone after one kill", redone)
+	again := s.stepsAgainSince(since)
+	s.expect(again == 0, "measured: %d steps of the second heir ran again", again)
 }
 
 // One holder has both the binding with the results and its heir, which has only begun to rebuild.

@@ -7,6 +7,7 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // unheardTry has a gateway start a request, of which its client hears nothing.
@@ -82,4 +83,30 @@ func TestARetryWithNoEarlierTryStillGoesToItsPrefix(t *testing.T) {
 	c.request.Retried = true
 	s.finishSmoothly()
 	s.expect(c.found == 192, "it found %d positions stored", c.found)
+}
+
+// The earlier try is a resume, so every holder of its cell has seen a rank. Only their lengths tell which of them to name.
+func TestAScoutLearnsWhichHoldersHaveTheResultsOfAResume(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	c := s.resumable(200)
+	c.hangUp(0)
+	c.connect()
+	s.awaitTokens(c, 5)
+	gateway, holder := s.gateway(), s.at(c, 1)
+	var lengths []int
+	s.overhear = func(m wire.Message) {
+		if located, ok := m.(*wire.Located); ok {
+			for _, a := range located.Answers {
+				lengths = append(lengths, a.Length)
+			}
+		}
+	}
+	gateway.turn(func(now clock.Time) {
+		scout := gateway.owner.Scout(c.request.Tag, now)
+		gateway.owner.Locate([]*owner.Generation{scout}, s.peerOf(holder), 0, gateway.links.Identity().Epoch, now)
+	})
+	s.runFor(50 * time.Millisecond)
+	s.expect(len(lengths) == 1 && lengths[0] > len(c.request.Prompt), "measured: it was told the lengths %v", lengths)
+	s.finish()
 }
