@@ -59,3 +59,25 @@ func TestATraceNamesTheNetworkAsACause(t *testing.T) {
 		t.Errorf("the waits are %+v and %+v", trace.FirstToken, trace.LongestGap)
 	}
 }
+
+func TestATraceNamesASlowLinkBetweenTwoStages(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0)
+	for stage := range 3 {
+		if c.node.Transport = nil; stage == 2 { // which dials stage 1
+			c.node.Transport = distant{tcp.New(tcp.Config{})}
+		}
+		c.startStage(baton.StageConfig{Stage: stage, Replica: baton.AnyFree})
+	}
+	c.node.Transport = nil
+	want := baton.SlowLink{From: "fake/r0/s1", To: "fake/r0/s2"}
+	for try := range 5 { // a busy machine may dwarf its part, and the first report of it comes after a few tokens
+		trace := c.traceOf(baton.Request{Prompt: prompt(try, 7), MaxTokens: 12}, func(*baton.Gateway) {})
+		link := cmp.Or(trace.LongestGap.Network.SlowLink, trace.FirstToken.Network.SlowLink)
+		if link.From == want.From && link.To == want.To && link.RoundTrip >= farAway {
+			return
+		}
+		t.Logf("the longest gap is %+v", trace.LongestGap)
+	}
+	t.Errorf("no trace names the link from %s to %s", want.From, want.To)
+}

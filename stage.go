@@ -150,6 +150,7 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 		Spec: spec, Stage: config.Stage, Memory: config.Memory, KeepTurns: config.KeepTurns, Cores: runtime.NumCPU(),
 		CPUTimes: cputime.Read, IdleTime: cputime.Idle, Window: holder.DefaultWindow, Audit: p.Recorder(), Logger: p.Config.Logger,
 		WarmUpPace: prepared.Pace, WarmUpCall: prepared.Call, Sample: prepared.Sample, ForkBlock: prepared.ForkBlock, Drafts: prepared.Drafts,
+		FarSource: leastSlowStep,
 	}
 	if limited, ok := prepared.Engine.(model.Limited); ok {
 		settings.Limits = limited.Limits()

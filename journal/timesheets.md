@@ -71,12 +71,13 @@ A model tester who saw only screenshots, with no word of the causes, then judged
 
 A narrow or lossy cable slows only the links that were busy or unlucky just then. The quick ones counted against its machine, so one or two paths were named. A machine is now named if it has slow links, and slow or lossy ones to most other machines. In four new runs, two of each fault, three named the machine. One with 5% loss had no finding. Paths that a finding is about are marked in the list.
 
+A trace had only the gateway's round trips. A stage's report now also names up to eight sources that are over 10 ms away, and is no longer if it has none.
+
 A look asked each process every second, for figures that cover 5 to 10 s. It now leaves one alone for 2 s after its answer. With the page open, the gateway's share was then 0.8%, from 16 samples in one run on a busy host.
 
 ## What is left
 
 - The gateway that somebody looks at works in proportion to the fleet, as it already did to list it. Summing 2,000 sheets with a slow link among them took 0.11 to 0.14 s a round, on a busy machine.
 - Lost packets alone make no finding, unless some links are slow too.
-- A trace has only the gateway's round trips, so it misses a slow link between two stages. Telling the owner would take a message.
 - A first token's phases overlap, since a long prompt is in several stages at once.
 - A stream that runs in another cell brings no times of silence with its moves.

@@ -73,6 +73,8 @@ type Report struct {
 	Unheard  []uint64
 	Working  int
 	Draining bool
+	// FarSources are the slow links over which it reads earlier stages. Only traces use them.
+	FarSources []FarSource
 	// Halting means that the time for its drain is up. See [Flushed].
 	Halting bool
 	// Lapsing means that its lease is running out.
@@ -146,7 +148,14 @@ func (m *Report) fields(c *codec.Codec) {
 	heavy := m.Extras != 0 || m.Longest != 0
 	loading := m.Loads > 0 || m.Read > 0
 	shares := m.Sharing.Unit > 0
-	c.Flags(&m.Diskless, &heavy, &loading, &shares)
+	far := len(m.FarSources) > 0
+	c.Flags(&m.Diskless, &heavy, &loading, &shares, &far)
+	if far {
+		codec.List(c, &m.FarSources, func(c *codec.Codec, s *FarSource) {
+			c.Uint64(&s.Instance)
+			c.Span(&s.RoundTrip)
+		})
+	}
 	if shares {
 		m.Sharing.fields(c)
 	}
@@ -348,4 +357,10 @@ func (m *Kept) fields(c *codec.Codec) {
 	codec.List(c, &m.Holders, (*codec.Codec).Uint32)
 	codec.List(c, &m.Standbys, (*codec.Codec).Uint32)
 	c.Span(&m.For)
+}
+
+// FarSource is a holder, and the quickest recent round trip to it.
+type FarSource struct {
+	Instance  uint64
+	RoundTrip time.Duration
 }

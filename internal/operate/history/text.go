@@ -131,7 +131,10 @@ func writeWait(b *strings.Builder, name string, wait baton.Wait) {
 	for _, cause := range wait.Causes {
 		fmt.Fprintf(b, "    - %s\n", cause)
 	}
-	if network := wait.Network; network.Farthest != "" {
+	if link := wait.Network.SlowLink; link.From != "" {
+		fmt.Fprintf(b, "    - the network took at least %.3f s: a round trip between %s and %s took %.3f s\n",
+			wait.Network.Least.Seconds(), link.From, link.To, link.RoundTrip.Seconds())
+	} else if network := wait.Network; network.Farthest != "" {
 		place := strings.TrimSuffix(fmt.Sprintf("on %s in zone %s", network.Host, network.Zone), " in zone ")
 		fmt.Fprintf(b, "    - the network took at least %.3f s: the farthest stage was %s %s, a round trip of %.3f s from the gateway\n",
 			network.Least.Seconds(), network.Farthest, place, network.RoundTrip.Seconds())

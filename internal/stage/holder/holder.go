@@ -72,6 +72,8 @@ type Config struct {
 	IdleTime func() time.Duration
 	// Window is the bytes that a binding lets its source send ahead, at least.
 	Window int
+	// FarSource is the least round trip to a source that reports tell of. At 0 they tell of none.
+	FarSource time.Duration
 	// Audit may be nil.
 	Audit  record.Recorder
 	Logger *slog.Logger

@@ -6,6 +6,7 @@ import (
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // This file watches the links to other holders, so that reports can name the dead ones.
@@ -18,6 +19,7 @@ const (
 	// reconnectEvery spaces out new sessions to a source whose last one ended.
 	reconnectEvery = 200 * time.Millisecond
 	maxUnheard     = 256
+	maxFarSources  = 8
 )
 
 // loseLink ends the subscriptions on a session. checkLinks makes a reader's again.
@@ -42,11 +44,12 @@ func (h *Holder) loseLink(s *link.Session, why link.Reason, now clock.Time) {
 // checkLinks notes the links over which nothing gets through, and those that work again.
 func (h *Holder) checkLinks(now clock.Time) {
 	if now-h.reports.reconnectedAt >= reconnectEvery {
-		h.reports.reconnectedAt = now
+		h.reports.reconnectedAt, h.reports.farSources = now, nil
 		for _, b := range h.bindings {
 			if b.in.Link == nil && b.owner != nil {
 				h.connect(b, now)
 			}
+			h.noteSource(b)
 		}
 	}
 	before := h.unheardInstances()
@@ -76,6 +79,17 @@ func (h *Holder) checkLinks(now clock.Time) {
 	}
 	if len(before)+len(unheard) > 0 {
 		h.tendDetours(unheard, now)
+	}
+}
+
+// noteSource has reports name a binding's source, if that is a stage far away.
+func (h *Holder) noteSource(b *binding) {
+	s, far := b.in.Link, &h.reports.farSources
+	if h.config.FarSource == 0 || s == nil || s.User != nil || b.role != wire.Current || len(*far) == maxFarSources {
+		return
+	}
+	if source := (wire.FarSource{Instance: s.Peer().Instance, RoundTrip: s.Quickest()}); source.RoundTrip >= h.config.FarSource && !slices.Contains(*far, source) {
+		*far = append(*far, source)
 	}
 }
 

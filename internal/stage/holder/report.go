@@ -30,6 +30,8 @@ type reports struct {
 	news        budget.Budget
 	idleAreDue  bool // every idle owner will be told of the latest change
 
+	farSources []wire.FarSource // as of reconnectedAt
+
 	toldLive int // the load when every owner was last told of a rise, at toldAt
 	toldAt   clock.Time
 
@@ -151,7 +153,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Held, report.Kept, report.Loaded = h.capacity()-h.free()-h.spare()-h.memory.batch.claimed, h.store.Kept(), r.loaded
 	report.Batch.Live, report.Batch.Reserved = h.memory.batch.live, h.memory.batch.reserved
 	report.Batch.Extras = h.memory.batch.extras.Weight(h.config.Spec, h.config.Stage)
-	report.Read = h.readPace
+	report.Read, report.FarSources = h.readPace, r.farSources
 	report.Results = h.committedResults() + h.memory.batch.unsent
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining
 	report.Halting, report.Lapsing = h.halting, h.links.NearlyLapsed(now)
