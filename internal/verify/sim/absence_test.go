@@ -37,6 +37,12 @@ func (s *script) plainStreams(count, tokens int) {
 
 // stepsAgain counts the positions that a stage computed again before its reader had had them, whatever the record calls that.
 func (s *script) stepsAgain() (again int) {
+	again, _ = s.tallySteps()
+	return again
+}
+
+// tallySteps also counts, by stage, the results that the next has yet to take.
+func (s *script) tallySteps() (again int, untaken map[int]int) {
 	completions, computed, consumed := map[uint64]uint64{}, map[stageOf]int{}, map[stageOf]int{}
 	for _, e := range s.record {
 		at, end := stageOf{completions[e.Generation], e.Stage}, e.From+e.Count
@@ -52,7 +58,11 @@ func (s *script) stepsAgain() (again int) {
 		default:
 		}
 	}
-	return again
+	untaken = map[int]int{}
+	for at, end := range computed {
+		untaken[at.stage] += max(end-consumed[at], 0)
+	}
+	return again, untaken
 }
 
 func TestAGatewaysLongAbsenceRedoesNoStep(t *testing.T) {

@@ -211,11 +211,16 @@ func TestAStageWhoseLeaseEndsUnannouncedIsReplaced(t *testing.T) {
 	s.expect(c.err == nil && c.longestWait < 2500*time.Millisecond, "measured: it waited %v, and ended with %v", c.longestWait, c.err)
 }
 
+// A pause that outlasts a stage's lease costs the results that it holds, so this one comes when it holds none.
 func TestResumesKeepNoStageFromBecomingAGuest(t *testing.T) {
-	for _, paused := range []bool{false, true} {
-		s := withJuries(t, 1, 1, replicas(1))
+	for run := range uint64(6) {
+		s, paused := withJuries(t, 1+run/2, 1, replicas(1)), run%2 == 1
 		s.directory.outage()
 		s.crowd(12, 300)
+		s.await("the stage's results to be taken", func() bool {
+			_, untaken := s.tallySteps()
+			return !paused || untaken[1] == 0
+		})
 		old := s.gateway()
 		s.crash(old, betweenTurns, false, false)
 		s.restart(old)
