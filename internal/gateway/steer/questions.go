@@ -300,8 +300,9 @@ func (s *Gateway) noteUnanswered(l *listing) {
 	}
 }
 
-// tendQuestions tells health which holders are waited for, and follows its verdicts.
-func (s *Gateway) tendQuestions() {
+// tendQuestions tells health which holders are waited for, and follows its verdicts. It reports whether some
+// search waits for witnesses to confirm a verdict, which only the next look can see.
+func (s *Gateway) tendQuestions() (awaitsWitness bool) {
 	for stage := range s.questions.stages {
 		q := &s.questions.stages[stage]
 		q.list = slices.DeleteFunc(q.list, func(q *question) bool { return q.search == nil })
@@ -314,9 +315,11 @@ func (s *Gateway) tendQuestions() {
 			q.skipOthers(l)
 			unexcused := q.waited && h.GivenUp() && q.hasMore(l, l.answered) && q.list[len(q.list)-1].cameAt > h.MissedAt()
 			h.Seek(q.waited && l.answered < l.asked && !h.GivenUp() || unexcused)
+			awaitsWitness = awaitsWitness || unexcused && !s.health.Absent(h)
 		}
 		s.countAnswers(stage)
 	}
+	return awaitsWitness
 }
 
 // viewChanged keeps searches from ending before new holders have answered.

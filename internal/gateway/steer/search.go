@@ -167,8 +167,6 @@ func (s *Gateway) endSearch(g *owner.Generation) {
 
 // tendSearches also has those go on that waited for a guest. A late gateway looks far more often than it could do that.
 func (s *Gateway) tendSearches(now clock.Time) {
-	s.tendIntroductions(now)
-	s.tendQuestions()
 	if len(s.searches) == 0 || now < s.searchesDue {
 		return
 	}

@@ -23,6 +23,8 @@ func (s *Gateway) lookAtHolders(now clock.Time) {
 	}
 	s.observeLoad(now)
 	s.sendAway(now)
+	s.tendIntroductions(now)
+	late = s.tendQuestions() || late
 	s.tendSearches(now)
 	s.revoking = false
 	for _, l := range s.view.listed {

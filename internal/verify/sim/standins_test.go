@@ -63,3 +63,27 @@ func TestAStandbyThatStoodInNeedlesslyProtectsItsStreamAgain(t *testing.T) {
 	s.runFor(time.Second)
 	s.finishAfterKill(c)
 }
+
+// A witness takes half a permit to miss a stage again. All else that a late resume waits for is its gateway's own looks.
+func TestLateResumesWaitLittleLongerThanTheirWitness(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, twoGateways, replicas(4), oneStage, ownMachines, func(s *setup) { s.lease, s.stepDelay = longLease, 10*time.Millisecond })
+	first, second := s.liveGateways()[0], s.liveGateways()[1]
+	lost := s.at(s.streamingVia(second, 100), 0)
+	s.crash(lost, betweenTurns, true, true)
+	s.await("the verdict", func() bool { return second.owner.Stats().Evictions > 0 })
+	var crowd []*client
+	for len(crowd) < 20 {
+		crowd = append(crowd, s.streamingVia(first, 2000))
+	}
+	for i, c := range crowd {
+		c.longestWait = 0
+		s.after(time.Duration(i)*7*time.Millisecond, c.resumeElsewhere)
+		c.via = second
+	}
+	s.runFor(time.Second)
+	for _, c := range crowd {
+		s.expect(c.stream.gateway == second && c.longestWait < s.permit, "client %d waited %v", c.number, c.longestWait)
+	}
+	s.finish()
+}
