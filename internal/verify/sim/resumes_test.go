@@ -171,7 +171,9 @@ func TestAResumeThatTakesOverAStoredStandbyLoadsItBeforeItHandsBack(t *testing.T
 		gateway, holder := c.stream.gateway, s.at(c, 1)
 		c.handOff()
 		s.crash(holder, betweenTurns, false, false)
-		s.await("the resume", func() bool { return len(c.generations) == 3 }) // it first looks for a running binding
+		s.await("the end of the resume's search", func() bool {
+			return len(c.generations) > 1 && c.stream.generation.Routed() && !c.stream.generation.Asking()
+		})
 		s.runFor(late)
 		gateway.turn(func(now clock.Time) { gateway.owner.HandOver(c.stream.generation, 1, "a test", false, now) })
 		from := s.next(record.Current, 1).From
