@@ -62,6 +62,17 @@ func (s *Gateway) needsDeal(now clock.Time) bool {
 // awaitsStages reports whether the gateway starts together with a crowd of stages, and has none yet. It would otherwise
 // borrow the first ones from every cell, and put all waiting resumes on them.
 func (s *Gateway) awaitsStages(now clock.Time) bool {
-	heard := func(l *listing) bool { return l.HeardAt > 0 }
-	return s.admission.accepted == 0 && s.scope.Starting(now) && !slices.ContainsFunc(s.view.listed, heard)
+	return s.scope.Starting(now) && s.hasNoStageYet()
+}
+
+// hasNoStageYet reports whether the gateway has accepted nothing, and none of its stages has ever answered.
+func (s *Gateway) hasNoStageYet() bool {
+	return s.admission.accepted == 0 && !slices.ContainsFunc(s.view.listed, func(l *listing) bool { return l.HeardAt > 0 })
+}
+
+// listsDeadFleet reports whether that has lasted for longer than stages take to answer. After a restart of everything, the
+// directory lists the dead for some seconds. Resumes that waited here for their named holders would all be rebuilt on
+// the first few stages to return.
+func (s *Gateway) listsDeadFleet(now clock.Time) bool {
+	return s.scope.listsSince != 0 && now-s.scope.listsSince >= FirstAnswerTime && s.hasNoStageYet()
 }

@@ -1,6 +1,7 @@
 package steer
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -65,6 +66,10 @@ func (g ground) has(l *listing) bool {
 // visit lists a resume's ground, or returns a refusal. Other cells' resumes come when their own gateways are late or
 // still starting, and a gateway that took them all would dial the whole fleet.
 func (s *Gateway) visit(where owner.Whereabouts, now clock.Time) error {
+	if where.Generation != 0 && s.listsDeadFleet(now) {
+		s.admission.refusedNoStage++
+		return fmt.Errorf("%w: no stage has answered since this gateway started", placement.ErrNoLiveStage)
+	}
 	c, g := &s.scope, s.groundOf(where, now)
 	if len(g.cells) == 0 || (cell{s}).CutOff(now) {
 		return nil

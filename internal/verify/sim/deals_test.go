@@ -282,3 +282,34 @@ func TestResumesAfterANewDealListOnlyTheHoldersThatTheyName(t *testing.T) {
 	s.expect(*questions <= (6+2)*len(s.clients), "measured: %d holders were asked about %d resumes", *questions, len(s.clients))
 	s.finishSmoothly()
 }
+
+// The directory still lists the dead stages when the first resumes come, and the new ones get their names one by one.
+func TestResumesAfterARestartOfEverythingDoNotLandOnTheFirstStages(t *testing.T) {
+	s := eightCells(t, func(s *setup) { s.lease = 4 * time.Second })
+	for i := range 16 {
+		s.startGateway(i)
+	}
+	s.runFor(3 * cells.SettleTime)
+	for _, gateway := range s.liveGateways() {
+		s.streamingVia(gateway, 300).hangUp(time.Minute)
+	}
+	for _, p := range slices.Clone(s.processes) {
+		p.die(false)
+	}
+	for i := range 16 {
+		s.clients[i].via = s.startGateway(16 + i)
+	}
+	s.runFor(2 * time.Second)
+	for _, c := range s.clients {
+		c.refusals = -int(30 * time.Second / refusalPause) // a proxy's patience
+		c.connect()
+	}
+	s.runFor(3 * time.Second)
+	for replica := range 24 {
+		s.expect(!slices.ContainsFunc(s.processes, ownsWork), "measured: a gateway has taken a resume with %d replicas of 24", replica)
+		s.join(replica)
+		s.runFor(50 * time.Millisecond)
+	}
+	s.verdict()
+	s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "a stream has failed")
+}
