@@ -30,8 +30,6 @@ type pace struct {
 	urgent bool
 }
 
-var usualPace = pace{first: patience, later: patience}
-
 // claimPace is slow, since claims come in crowds and wait in line at every member. Asking all of them
 // would treble the line, and each copy of a claim costs a connection and a write.
 var claimPace = pace{first: 5 * patience, later: 5 * patience}
@@ -41,11 +39,14 @@ type paceKey struct{}
 // atPace sets the pace of the transactions that are made under a context.
 func atPace(ctx context.Context, p pace) context.Context { return context.WithValue(ctx, paceKey{}, p) }
 
-func paceOf(ctx context.Context) pace {
-	if p, set := ctx.Value(paceKey{}).(pace); set {
-		return p
+// paceOf follows the last answer's latency, unless a pace is set. If every call that is slower than patience went to
+// all members, a busy directory would get three times the calls.
+func (p *pool) paceOf(ctx context.Context) pace {
+	if set, ok := ctx.Value(paceKey{}).(pace); ok {
+		return set
 	}
-	return usualPace
+	wait := min(max(2*time.Duration(p.latency.Load()), patience), 3*patience)
+	return pace{first: wait, later: wait}
 }
 
 // tries are those of one call at one member. A second is needed only because an election can lose the first.

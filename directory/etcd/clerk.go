@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -36,8 +37,46 @@ func (d *Directory) mark(beat, record *mvccpb.KeyValue) (*pb.TxnRequest, error) 
 // LeaseLength implements [directory.Clerk].
 func (d *Directory) LeaseLength() time.Duration { return d.lease }
 
+// acknowledgements are sent by one call at a time, which takes along those that have come meanwhile. The reaper marks a
+// lost fleet by the hundred, and every juror would make a call for each hundred.
+type acknowledgements struct {
+	sending chan struct{}
+	unsent  map[string]directory.Acknowledgement // by mark; guarded by Directory.mu
+}
+
 // Acknowledge implements [directory.Clerk].
 func (d *Directory) Acknowledge(ctx context.Context, all []directory.Acknowledgement) error {
+	ctx, cancel := d.whileOpen(ctx)
+	defer cancel()
+	d.addUnsent(all)
+	select {
+	case d.acks.sending <- struct{}{}:
+		defer func() { <-d.acks.sending }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	d.mu.Lock()
+	all = slices.Collect(maps.Values(d.acks.unsent))
+	clear(d.acks.unsent)
+	d.mu.Unlock()
+	err := d.acknowledge(ctx, all)
+	if err != nil { // the callers that wait must not take theirs for stored
+		d.addUnsent(all)
+	}
+	return err
+}
+
+// addUnsent joins those of one mark, since a transaction may write a key only once.
+func (d *Directory) addUnsent(all []directory.Acknowledgement) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, one := range all {
+		one.Jurors = slices.Compact(slices.Sorted(slices.Values(slices.Concat(one.Jurors, d.acks.unsent[one.Mark.ID].Jurors))))
+		d.acks.unsent[one.Mark.ID] = one
+	}
+}
+
+func (d *Directory) acknowledge(ctx context.Context, all []directory.Acknowledgement) error {
 	ctx = relay.AsCheck(ctx) // it must not wait behind the claims that wait for it
 	for batch := range slices.Chunk(all, maxReaped) {
 		var stores []txn.Op

@@ -72,6 +72,7 @@ type Directory struct {
 
 	reaping chan struct{} // full while a call of RunReaper has its turn
 	onDuty  atomic.Bool
+	acks    acknowledgements
 
 	mu      sync.Mutex
 	waiting map[string]*sighting // by name: the holders that have stood in Claim's way
@@ -105,6 +106,7 @@ func Open(cfg Config) (*Directory, error) {
 	d := &Directory{
 		lease: lease, keys: keys(prefix), observer: cfg.Observer, log: log, flushLog: flushLog, pool: pool,
 		reaping: make(chan struct{}, 1), waiting: map[string]*sighting{}, jurors: jurorLeases{},
+		acks:   acknowledgements{sending: make(chan struct{}, 1), unsent: map[string]directory.Acknowledgement{}},
 		keeper: heartbeat{lease: lease, load: rand.Int()}.encode(),
 	}
 	d.closed, d.close = context.WithCancel(context.Background())

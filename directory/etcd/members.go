@@ -58,7 +58,7 @@ func (d *Directory) Members(ctx context.Context) ([]MemberStatus, error) {
 	for i, member := range d.pool.members {
 		asking.Go(func() { reports[i] = reportOf(ctx, member) })
 	}
-	listing, err := ask(ctx, d.pool, usualPace, func(ctx context.Context, member *endpoint) (*pb.MemberListResponse, error) {
+	listing, err := ask(ctx, d.pool, d.pool.paceOf(ctx), func(ctx context.Context, member *endpoint) (*pb.MemberListResponse, error) {
 		return pb.NewClusterClient(member.conn).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
 	})
 	asking.Wait()

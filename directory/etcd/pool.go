@@ -45,6 +45,7 @@ type pool struct {
 	preferred atomic.Pointer[endpoint] // the last to answer first
 	embedded  atomic.Bool              // the members are ours, and so have relays
 	closed    atomic.Bool
+	latency   atomic.Int64 // of the last transaction that was answered
 
 	log        *slog.Logger
 	complaints rate.Sometimes
@@ -157,7 +158,7 @@ func (p *pool) close() error {
 // txn runs a transaction, retrying until ctx ends. It may be applied more than once, even after
 // the call has returned, so its guards must make that harmless.
 func (p *pool) txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	return ask(ctx, p, paceOf(ctx), func(ctx context.Context, member *endpoint) (*pb.TxnResponse, error) {
+	return ask(ctx, p, p.paceOf(ctx), func(ctx context.Context, member *endpoint) (*pb.TxnResponse, error) {
 		return p.txnAt(ctx, member, request)
 	})
 }
@@ -182,8 +183,10 @@ func (p *pool) connect(ctx context.Context, wait time.Duration) bool {
 
 func (p *pool) txnAt(ctx context.Context, member *endpoint, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	var header metadata.MD
+	sent := time.Now()
 	response, err := pb.NewKVClient(member.conn).Txn(ctx, request, grpc.Header(&header))
 	if err == nil {
+		p.latency.Store(int64(time.Since(sent)))
 		p.embedded.Store(relay.Offered(header))
 	}
 	return response, err
