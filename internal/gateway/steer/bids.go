@@ -100,7 +100,9 @@ func (s cell) Trail(gateway link.Peer) owner.Whereabouts {
 
 func (s cell) Lateness() time.Duration { return s.health.Lateness() }
 
-func (s cell) CutOff(now clock.Time) bool { return !s.health.ExpectsLease(now) || s.sendsAway() }
+func (s cell) CutOff(now clock.Time) bool {
+	return !s.health.ExpectsLease(now) || s.sendsAway() || s.hasNoStageYet()
+}
 
 func (s cell) TooLarge(r *owner.Request) bool {
 	return s.fleet.TooLarge(&placement.Request{Positions: len(r.Prompt) + r.MaxTokens, Extras: r.Extras()})

@@ -65,14 +65,12 @@ func (s *Gateway) awaitsStages(now clock.Time) bool {
 	return s.scope.Starting(now) && s.hasNoStageYet()
 }
 
-// hasNoStageYet reports whether the gateway has accepted nothing, and none of its stages has ever answered.
+// hasNoStageYet reports whether the gateway has accepted nothing, and has reached none of its stages. It then takes no
+// resume either. After a restart of everything the directory lists the dead for some seconds, and resumes that waited
+// here for their named holders would all be rebuilt on the first few stages to return.
 func (s *Gateway) hasNoStageYet() bool {
-	return s.admission.accepted == 0 && !slices.ContainsFunc(s.view.listed, func(l *listing) bool { return l.HeardAt > 0 })
-}
-
-// listsDeadFleet reports whether that has lasted for longer than stages take to answer. After a restart of everything, the
-// directory lists the dead for some seconds. Resumes that waited here for their named holders would all be rebuilt on
-// the first few stages to return.
-func (s *Gateway) listsDeadFleet(now clock.Time) bool {
-	return s.scope.listsSince != 0 && now-s.scope.listsSince >= FirstAnswerTime && s.hasNoStageYet()
+	reached := func(l *listing) bool { // one that only lacks a lease sends no report, and keeps its state for the resumes
+		return l.HeardAt > 0 || l.peer.Session() != nil && l.peer.Session().Greeted()
+	}
+	return s.admission.accepted == 0 && !slices.ContainsFunc(s.view.listed, reached)
 }

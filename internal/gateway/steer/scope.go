@@ -36,8 +36,7 @@ type scope struct {
 	serves int            // counts those
 	// awaitsDeal keeps the gateway from listing more stages. See deal.go.
 	awaitsDeal bool
-	listsSince clock.Time // when it first listed a stage, or 0
-	borrowed   []int      // by stage: from how many of the next cells
+	borrowed   []int // by stage: from how many of the next cells
 	// loans are what those cells had to lend at the last look. Stages that come to the others are listed only if the
 	// next look still wants them, since a whole fleet may be coming.
 	loans []loan
@@ -267,7 +266,6 @@ func (s *Gateway) tendScope(now clock.Time) {
 func (s *Gateway) markForeign(now clock.Time) {
 	c, onHost := &s.scope, map[string]int{}
 	for _, l := range s.view.listed {
-		c.listsSince = cmp.Or(c.listsSince, now)
 		onHost[l.Host] += len(l.names)
 		if l.Foreign = !c.uses(l.process); !l.Foreign {
 			l.usedUntil = clock.Never

@@ -66,7 +66,7 @@ func (g ground) has(l *listing) bool {
 // visit lists a resume's ground, or returns a refusal. Other cells' resumes come when their own gateways are late or
 // still starting, and a gateway that took them all would dial the whole fleet.
 func (s *Gateway) visit(where owner.Whereabouts, now clock.Time) error {
-	if where.Generation != 0 && s.listsDeadFleet(now) {
+	if where.Generation != 0 && s.hasNoStageYet() {
 		s.admission.refusedNoStage++
 		return fmt.Errorf("%w: no stage has answered since this gateway started", placement.ErrNoLiveStage)
 	}
@@ -78,7 +78,7 @@ func (s *Gateway) visit(where owner.Whereabouts, now clock.Time) error {
 		_, visited := c.visited[cell]
 		return visited || c.served[cell]
 	}
-	if s.awaitsStages(now) || len(c.visited) >= maxVisited && !slices.ContainsFunc(g.cells, isListed) {
+	if len(c.visited) >= maxVisited && !slices.ContainsFunc(g.cells, isListed) {
 		return &placement.OverloadedError{Cause: "this gateway cannot reach the stream's cell now", RetryAfter: time.Second}
 	}
 	s.visitCells(g.cells, now)

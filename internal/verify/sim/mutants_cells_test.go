@@ -43,6 +43,18 @@ var cellsMutants = []policyMutant{
 	{"a forming fleet takes no request", "TestWaitingLoadDoesNotLandOnAFleetsFirstStages", []patch{
 		{"gateway/steer/admission.go", "a.accepted == 0 && s.AwaitsDeal()", "false"},
 	}},
+	{"a dead fleet takes no resume", "TestResumesAfterARestartOfEverythingDoNotLandOnTheFirstStages", []patch{
+		{"gateway/steer/visits.go", "where.Generation != 0 && s.hasNoStageYet()", "false"},
+	}},
+	{"a cursor says what was borrowed", "TestAResumeFindsWhatItsLastGatewayBorrowedAfterANewDeal", []patch{
+		{"gateway/steer/scope.go", "if slices.Max(c.borrowed) > 0 {", "if false {"},
+	}},
+	{"a record says what is borrowed", "TestAResumeFindsItsLastGatewaysFirstMoveToAnotherCell", []patch{
+		{"gateway/steer/visits.go", "reach = max(reach, last.Info.Reach)", ""},
+	}},
+	{"a cursor stands in for a record", "TestAResumeFromAGatewayThatNeverPublishedItsCellListsNoOther", []patch{
+		{"gateway/cells/layout.go", "p.Info.Scope = inCursor", ""},
+	}},
 	{"a lost deal is put back", "TestTheDealOutlastsTheDirectory", []patch{
 		{"gateway/steer/deal.go", "stored.Serial < own.Serial", "false"},
 	}},
