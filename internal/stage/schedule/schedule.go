@@ -58,6 +58,8 @@ type scheduler struct {
 	promptsSince, rebuildsSince clock.Time
 	promptsTook, owedToPrompts  time.Duration
 
+	rebuildCrowd int // how many rebuilds waited when they became too many to be in time, or 0
+
 	run, export, load costModel
 	sizes             sizes
 	stretch           stretch
@@ -150,6 +152,7 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 	if s.sizes.batch == 0 {
 		s.resize()
 	}
+	s.reviewRebuilds(now)
 	switch {
 	case s.batchGoesNext(now):
 		s.fillBatch()
@@ -358,6 +361,8 @@ func (s *scheduler) rebuildOrder(v *holder.View) clock.Time {
 		return own
 	case isResumedPrompt(v) && !s.holder.ShortOfMemory():
 		return clock.Never/2 + max(v.WorkSince, v.SteppedAt) + maxOverdue
+	case v.Role == wire.Current && s.rebuildCrowd > 0:
+		return clock.Never/4 + s.crowdOrder(v, own)
 	case v.Role == wire.Current && (own < promisedWait || s.holder.ShortOfMemory()): // short ones then keep coming
 		return clock.Never/4 + v.WorkSince - own
 	}

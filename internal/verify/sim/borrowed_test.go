@@ -26,17 +26,19 @@ func (s *script) swapGateways(a, b int) {
 
 // moveUnseen has a stream leave its holder of stage 1 after the client's last token, and then resume at a colleague.
 // Only its gateway is cut off from that holder, so the resume finds the older state where its cursor says.
-func (s *script) moveUnseen(c *client, colleague *process, cutOff []*process, wait time.Duration) {
+func (s *script) moveUnseen(c *client, colleague *process, cutOff []*process) {
 	s.t.Helper()
-	old := c.stream.gateway
+	old, unseen, before := c.stream.gateway, c.stream, c.stream.route[1]
 	c.hangUp(time.Minute)
 	s.part(old, cutOff)
-	s.runFor(wait)
+	s.await("the move", func() bool { return unseen.route[1] != before })
+	s.runFor(time.Second) // in which a gateway publishes its scope
+	s.expect(!unseen.generation.Ended(), "the stream has ended")
 	old.die(false)
 	c.via = colleague
 	c.connect()
-	redone := s.finish().RedoneSteps
-	s.expect(redone <= 1, "%d steps were redone after one cut", redone) // the one in flight
+	s.awaitClients()
+	s.expect(c.err == nil && s.stepsAgain() <= 1, "measured: %d steps ran again, and it ended with %v", s.stepsAgain(), c.err) // one was in flight at the cut
 }
 
 func ofStage1(stages []*process) []*process {
@@ -52,19 +54,19 @@ func TestAResumeFindsWhatItsLastGatewayBorrowedAfterANewDeal(t *testing.T) {
 	s.directory.ignoresScopeOf = old
 	s.part(old, ofStage1(s.stagesOf(1)))
 	s.runFor(3 * time.Second)
-	c := s.streamingVia(old, 1000)
+	c := s.streamingVia(old, 3000)
 	lent := []*process{s.at(c, 1)}
 	for _, bits := range c.request.Earlier.Holders[2:] {
 		lent = append(lent, ofStage1(s.stagesWhere(func(p *process) bool { return uint32(p.links.Instance()) == bits }))...)
 	}
-	s.moveUnseen(c, colleague, lent, time.Second)
+	s.moveUnseen(c, colleague, lent)
 }
 
 // The cursor is from before that, so only the gateway's record tells.
 func TestAResumeFindsItsLastGatewaysFirstMoveToAnotherCell(t *testing.T) {
 	s := newCells(t)
 	old, colleague := s.gatewaysOf(1)[0], s.gatewaysOf(1)[1]
-	s.moveUnseen(s.streamingVia(old, 1000), colleague, ofStage1(s.stagesOf(1)), 1800*time.Millisecond)
+	s.moveUnseen(s.streamingVia(old, 3000), colleague, ofStage1(s.stagesOf(1)))
 }
 
 func TestAResumeFromAGatewayThatNeverPublishedItsCellListsNoOther(t *testing.T) {
