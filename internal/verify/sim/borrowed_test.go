@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/cells"
+	"fernhollow.example/baton/internal/record"
 )
 
 // swapGateways stores a deal under which two cells have traded their gateways.
@@ -34,11 +35,13 @@ func (s *script) moveUnseen(c *client, colleague *process, cutOff []*process) {
 	s.await("the move", func() bool { return unseen.route[1] != before })
 	s.runFor(time.Second) // in which a gateway publishes its scope
 	s.expect(!unseen.generation.Ended(), "the stream has ended")
+	s.next(record.Stepped, 1)
 	old.die(false)
+	earlier := s.stepsAgain() // one may have been in flight at the cut
 	c.via = colleague
 	c.connect()
 	s.awaitClients()
-	s.expect(c.err == nil && s.stepsAgain() <= 1, "measured: %d steps ran again, and it ended with %v", s.stepsAgain(), c.err) // one was in flight at the cut
+	s.expect(c.err == nil && s.stepsAgain() == earlier, "measured: %d steps ran again, and it ended with %v", s.stepsAgain()-earlier, c.err)
 }
 
 func ofStage1(stages []*process) []*process {
