@@ -5,8 +5,6 @@ import (
 	"crypto/tls"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"fernhollow.example/baton/directory/etcd/internal/dial"
 	"fernhollow.example/baton/directory/etcd/internal/relay"
@@ -16,17 +14,11 @@ import (
 // maxCalls is how many listings of one member can be ahead of a renewal, and maxBatches the same for batches of claims.
 const maxCalls, maxBatches = 3, 2
 
-// lateCommit is how long a batch of renewals may take before the gate shuts for the rest of it.
-const lateCommit = 2 * relay.BatchInterval
-
 // gate puts renewals before connections, claims and listings.
 //
 // Go has no priorities, so a thousand handshakes or listings would each take a turn before every
 // step of Raft. The gate lets them start one at a time, and only when a thread has nothing else to
 // do. Renewals do not pass it. What waits costs no CPU, and leaves its line when its client gives up.
-//
-// An idle thread does not show that the other members have CPU, or that the host will give this one more. Only the
-// renewals' own time does. So while a batch of them is late, the crowd waits.
 type gate struct {
 	// Each kind of work has a line, so that a crowd of one kind holds up no other.
 	handshakes, glances, calls, claims line
@@ -34,8 +26,6 @@ type gate struct {
 	observerHandshakes, observerCalls line
 	// Handshakes with no pass, of gRPC and of the rest.
 	strangeHandshakes, strangeRenewals line
-
-	shut atomic.Pointer[context.Context] // ends with the last batch of renewals that was late
 
 	mu    sync.Mutex
 	alarm *clock.Alarm
@@ -62,23 +52,6 @@ func (g *gate) close() error {
 	return nil
 }
 
-// duringRenewals returns what to call once a batch that begins now has been committed, or has failed.
-func (g *gate) duringRenewals() (done func()) {
-	committing, end := context.WithCancel(context.Background())
-	late := time.AfterFunc(lateCommit, func() { g.shut.Store(&committing) })
-	return func() {
-		late.Stop()
-		end()
-	}
-}
-
-// awaitRenewals holds up the lines of crowds. It leaves out operators, and connections that renewals need.
-func (g *gate) awaitRenewals(l line) {
-	if shut := g.shut.Load(); shut != nil && l != g.observerHandshakes && l != g.observerCalls && l != g.strangeRenewals {
-		<-(*shut).Done() // the relay gives a batch up after a second
-	}
-}
-
 // enter waits for a place in a line, and then for an idle thread. Unless it fails, the caller must leave.
 func (g *gate) enter(ctx context.Context, l line) error {
 	select {
@@ -86,7 +59,6 @@ func (g *gate) enter(ctx context.Context, l line) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	g.awaitRenewals(l)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.alarm.Yield()
