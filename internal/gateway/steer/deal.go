@@ -62,6 +62,15 @@ func (s *Gateway) needsDeal(now clock.Time) bool {
 // awaitsStages reports whether the gateway starts together with a crowd of stages, and has none yet. It would otherwise
 // borrow the first ones from every cell, and put all waiting resumes on them.
 func (s *Gateway) awaitsStages(now clock.Time) bool {
-	heard := func(l *listing) bool { return l.HeardAt > 0 }
-	return s.admission.accepted == 0 && s.scope.Starting(now) && !slices.ContainsFunc(s.view.listed, heard)
+	return s.scope.Starting(now) && s.hasNoStageYet()
+}
+
+// hasNoStageYet reports whether the gateway has accepted nothing, and has reached none of its stages. It then takes no
+// resume either. After a restart of everything the directory lists the dead for some seconds, and resumes that waited
+// here for their named holders would all be rebuilt on the first few stages to return.
+func (s *Gateway) hasNoStageYet() bool {
+	reached := func(l *listing) bool { // one that only lacks a lease sends no report, and keeps its state for the resumes
+		return l.HeardAt > 0 || l.peer.Session() != nil && l.peer.Session().Greeted()
+	}
+	return s.admission.accepted == 0 && !slices.ContainsFunc(s.view.listed, reached)
 }
