@@ -108,6 +108,7 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record, keptF
 	}
 	record.Epoch = directory.Epoch{Incarnation: era.Incarnation, Number: uint64(created) + era.Lift}
 	held := &hold{name: record.Name, era: era, beat: beat, created: created, jurors: first.Jurors, epoch: record.Epoch, numbering: era.Numbering}
+	held.traded = keptForUs
 	return d.startLease(ctx, held, record, token, sent), nil
 }
 

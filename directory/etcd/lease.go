@@ -55,6 +55,7 @@ type hold struct {
 	jurors    []uint64
 	epoch     directory.Epoch
 	numbering format.Numbering
+	traded    bool
 }
 
 func (d *Directory) startLease(ctx context.Context, h *hold, record directory.Record, token string, sent clock.Time) *lease {
@@ -263,6 +264,9 @@ func (l *lease) Release(ctx context.Context) error { return l.release(ctx) }
 func (l *lease) Trade(ctx context.Context) error {
 	return l.release(ctx, txn.Put(l.dir.keys.kept(l.hold.Load().name), l.dir.keeper))
 }
+
+// Traded reports whether the claim followed a Trade, so that the name has had no other holder in between.
+func (l *lease) Traded() bool { return l.hold.Load().traded }
 
 func (l *lease) release(ctx context.Context, also ...txn.Op) error {
 	l.End()

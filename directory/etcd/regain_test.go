@@ -29,7 +29,9 @@ func TestAStageThatHadNoJuryGetsItsNameBackBeforeASpare(t *testing.T) {
 	b := newBed(t, 1)
 	path := b.proxy(b.members[0].ClientAddress)
 	far := etcd.Config{Endpoints: []string{path.address}}
+	results := new(epochs)
 	stage, err := node.New(node.Config{
+		Stage:     results,
 		Directory: distant{b.open(far)}, Transport: tcp.New(tcp.Config{}), Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
 		Load: func() int { return 0 }, MayStartAnew: func(clock.Time) bool { return true }, Reclaim: true,
 	}, &idle{})
@@ -51,7 +53,17 @@ func TestAStageThatHadNoJuryGetsItsNameBackBeforeASpare(t *testing.T) {
 	if spareHasIt.Load() {
 		t.Error("the spare has the name")
 	}
+	if regained := results.regained.Load(); regained != 1 {
+		t.Errorf("the stage was told %d times that its name had no other holder, want once", regained)
+	}
 }
+
+// epochs is a [jury.Stage].
+type epochs struct{ regained atomic.Int32 }
+
+func (*epochs) KeepsResults() bool    { return false }
+func (*epochs) LeaveEpoch(clock.Time) {}
+func (e *epochs) RegainEpoch()        { e.regained.Add(1) }
 
 func TestAStageKeepsItsEpochIfMembersRestartBeforeTheFirstGateway(t *testing.T) {
 	t.Parallel()

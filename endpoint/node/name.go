@@ -67,6 +67,9 @@ func (n *Node) tryClaim(ctx context.Context, name string, leaves func(present st
 			if extensible, ok := lease.(jury.Extensible); ok && entry.Extensible {
 				n.court.Hold(extensible.Account())
 			}
+			if kept, ok := lease.(tradable); ok && kept.Traded() && n.config.Stage != nil {
+				n.config.Stage.RegainEpoch()
+			}
 		}
 	})
 	if !taken {
@@ -252,6 +255,7 @@ func (n *Node) warnOfLoss(lost directory.Lease) {
 // tradable is a lease whose name can be kept for its holder's next claim.
 type tradable interface {
 	Trade(ctx context.Context) error
+	Traded() bool
 }
 
 // regain claims the name of an earlier instance's lease, or stops the node.

@@ -1,6 +1,8 @@
 package holder
 
 import (
+	"slices"
+
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -9,13 +11,16 @@ import (
 // new holder, so it delivers nothing that it computed under that name. See journal/results-of-an-old-epoch.md.
 //
 // Most streams do not notice, since their readers have had every such result. A later reader that lacks some gets
-// them from a refill. A result that nobody has accepted can be neither sent nor computed again, so its stream fails.
+// them from a refill. A result that nobody has accepted can be neither sent nor computed again, so its stream waits.
+// It goes on if the directory returns in time, and shows that the name had no other holder.
 
 // oldResults are a binding's outputs from before the holder became a guest.
 type oldResults struct {
 	end int
 	// accepted is how many of them some reader is known to have had.
 	accepted int
+	// forGood means that some are from an earlier name or another holder, of which the directory will say nothing.
+	forGood bool
 }
 
 // LeaveEpoch is called just before the holder takes a guest's name.
@@ -23,13 +28,26 @@ func (h *Holder) LeaveEpoch(now clock.Time) {
 	for _, b := range h.refilling {
 		h.endRefill(b, now) // the next Tick begins it again
 	}
-	for _, b := range h.bindings {
-		b.leaveEpoch()
-	}
-	for _, list := range [][]remnant{h.remnants.cut, h.remnants.finished} {
-		for _, r := range list {
-			r.leaveEpoch()
+	h.eachWithResults((*binding).leaveEpoch)
+}
+
+// RegainEpoch is called if the holder has its name again, with no other holder in between.
+func (h *Holder) RegainEpoch() {
+	h.eachWithResults(func(b *binding) {
+		if b.old != nil && !b.old.forGood {
+			if b.old = nil; b.owner != nil {
+				h.pump(b)
+			}
 		}
+	})
+}
+
+func (h *Holder) eachWithResults(visit func(*binding)) {
+	for _, b := range h.bindings {
+		visit(b)
+	}
+	for _, r := range slices.Concat(h.remnants.cut, h.remnants.finished) {
+		visit(r.binding)
 	}
 }
 
@@ -39,7 +57,7 @@ func (b *binding) leaveEpoch() {
 		end = b.begun()
 	}
 	if end > 0 {
-		b.old = &oldResults{end, b.ran.delivered}
+		b.old = &oldResults{end: end, accepted: b.ran.delivered, forGood: b.old != nil}
 		b.withholds()
 	}
 	if b.drafts != nil {

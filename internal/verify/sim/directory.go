@@ -47,6 +47,7 @@ type lease struct {
 	jury    jury.Jury
 	mark    *directory.Mark
 	acks    map[uint64]bool
+	traded  bool
 }
 
 func (s *registry) reachable(p *process) bool {
@@ -80,6 +81,7 @@ func (s *registry) grant(p *process, granted directory.Record) *lease {
 			w.problem("%v %s: %s of %v", p, twoHolders, l.Name, old.holder)
 		}
 	}
+	l.traded = s.kept[l.Name].holder == p && w.now < s.kept[l.Name].until
 	delete(s.kept, l.Name)
 	s.leases[l.Name], s.granted[l.Name] = l, append(s.granted[l.Name], l)
 	s.changed()

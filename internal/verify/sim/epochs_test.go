@@ -122,3 +122,24 @@ func TestAGuestComputesOldOutputsAgainForANewReader(t *testing.T) {
 		s.verdict()
 	}
 }
+
+func TestAGuestDeliversItsOldResultsIfItsNameHadNoOtherHolder(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		s := withJuries(t, seed, 3, replicas(1))
+		c := s.resumable(300)
+		s.runFor(time.Second + s.upTo(100*time.Millisecond))
+		heal := s.directory.outage()
+		c.via = slices.DeleteFunc(s.liveGateways(), func(p *process) bool { return p == c.stream.gateway })[0]
+		c.hangUp(time.Hour)
+		for _, gateway := range slices.DeleteFunc(s.liveGateways(), func(p *process) bool { return p == c.via }) {
+			s.crash(gateway, betweenTurns, false, false)
+		}
+		s.await("guests", func() bool { return c.via.guest != nil && c.via.admits() })
+		c.connect()
+		s.after(5*time.Second, heal)
+		s.awaitClients()
+		s.expect(c.err == nil && s.stepsAgain() == 0, "measured: seed %d: it ended with %v, and %d steps ran again", seed, c.err, s.stepsAgain())
+		s.verdict()
+	}
+}

@@ -126,7 +126,9 @@ func (p *process) claim(name string) {
 		granted.tenure = jury.NewTenure(w.lease, sent)
 		granted.tenure.Seat(first)
 		p.goBy(granted, now)
-		p.court.Hold(granted.tenure)
+		if p.court.Hold(granted.tenure); granted.traded && p.holder != nil {
+			p.holder.RegainEpoch()
+		}
 		p.renewLater(granted)
 		if name != p.name {
 			p.claim(p.name)

@@ -119,6 +119,9 @@ var juryMutants = []policyMutant{
 	{"a guest withholds old results", "TestAGuestWithholdsAResultThatNobodyHasAccepted", []patch{
 		{"jury/guests.go", "c.config.Stage.LeaveEpoch(now)", ""},
 	}},
+	{"until it has its name back", "TestAGuestDeliversItsOldResultsIfItsNameHadNoOtherHolder", []patch{
+		{"stage/holder/epochs.go", " && !b.old.forGood", " && false"},
+	}},
 	{"a guest refills old outputs", "TestAGuestComputesOldOutputsAgainForANewReader", []patch{
 		{"stage/holder/epochs.go", "max(h.logStart(b), b.oldEnd())", "h.logStart(b)"},
 	}},
