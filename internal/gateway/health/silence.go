@@ -159,7 +159,7 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 		h.inquiry.acceptLateMisses()
 	}
 	h.inquiry.needed = h.inquiry.dialsNeeded()
-	if d.outdated(h, now) && d.lacks(h, now) == forNothing {
+	if d.endsTooSoon(h, now) || d.outdated(h, now) && d.lacks(h, now) == forNothing {
 		h.reopen(now)
 	}
 	wait := d.lacks(h, now)

@@ -137,17 +137,32 @@ func (d *Detector) askAgain(h *Holder, now clock.Time) {
 	}
 }
 
-// outdated reports whether witnesses have missed a suspect so long ago that it may be back, and even have run steps under an earlier, longer permit.
+// outdated reports whether witnesses have missed a suspect so long ago that it may be back.
 func (d *Detector) outdated(h *Holder, now clock.Time) bool {
-	q, permit, end := h.inquiry, d.Permit(h), h.Link.PermitEnd()
-	old := now-q.askedAt > 3*permit+2*handshakeTime(h.Link.Session())
-	return q.finding() == link.Unreached && (old || now >= end && end-q.againAt > permit/4)
+	q := h.inquiry
+	old := now-q.askedAt > 3*d.Permit(h)+2*handshakeTime(h.Link.Session())
+	return q.finding() == link.Unreached && old
 }
 
-// reopen has witnesses asked again.
+// endsTooSoon reports whether the witnesses' miss ends well before the suspect's permit, under which it could then come back and
+// run steps. It says so when there is just time for another miss before that permit ends.
+func (d *Detector) endsTooSoon(h *Holder, now clock.Time) bool {
+	q, permit, end := h.inquiry, d.Permit(h), h.Link.PermitEnd()
+	return q.finding() == link.Unreached && end-q.againAt > permit/4 && now >= end-d.witnessTime(h)-permit/16
+}
+
+// reopen has witnesses asked again, unless that has been done for a neighbour. Others may go on by the earlier answer.
 func (h *Holder) reopen(now clock.Time) {
-	q := h.inquiry
-	*q = inquiry{suspect: h, openedAt: q.openedAt, freshAt: now, doubtedAt: now, refutedBy: q.refutedBy, needed: q.needed}
+	q, m := h.inquiry, h.domain
+	if m.inquiry == q || !m.inquiry.covers(h) {
+		m.inquiry = &inquiry{suspect: h, openedAt: q.openedAt, freshAt: now, doubtedAt: now, refutedBy: q.refutedBy, needed: q.needed}
+	}
+	h.inquiry = m.inquiry
+}
+
+// witnessTime is how long a witness tries, so that its answer comes just before the suspect's time is up.
+func (d *Detector) witnessTime(h *Holder) time.Duration {
+	return d.answerTime(h)*2/3 + handshakeTime(h.Link.Session())
 }
 
 // lacksWitness reports whether an inquiry waits to hear one: to ask it, or to show that the gateway is not cut off.
@@ -189,8 +204,7 @@ func (d *Detector) askWitnesses(h *Holder, now clock.Time) {
 	}
 	d.config.Random.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
 	slices.SortStableFunc(witnesses, func(a, b *Holder) int { return distance(b, h) - distance(a, h) })
-	suspect := h.Link.Session()
-	wait := d.answerTime(h)*2/3 + handshakeTime(suspect) // so the answer comes just before the suspect's time is up
+	suspect, wait := h.Link.Session(), d.witnessTime(h)
 	if q.finding() == link.Reached && len(witnesses) > 0 {
 		q.questions, q.witnesses = nil, nil
 	}

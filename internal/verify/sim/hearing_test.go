@@ -96,3 +96,39 @@ func TestAMachineWhoseHostWithholdsItsCPUGetsTimeForALongerPause(t *testing.T) {
 		}
 	}
 }
+
+// Holders that serve more gateways have longer permits, which end well after witnesses have first missed their machine.
+func TestAVerdictComesAsTheLastPermitEnds(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		file := zonedWorkload(4, faultPlan{Do: "power-loss", Target: "machine"})
+		file.Cluster.Replicas, file.Cluster.Stages, file.Cluster.Gateways, file.Cluster.Machines.Cores = 8, 4, 8, 1
+		file.Seed, file.Duration, file.Traffic[0].Streams, file.Traffic[0].GatewayZipf = file.Seed+seed, 6, 400, 0.8
+		r := newReplay(file, replayOptions{trace: tracer()})
+		var lastPermit, lastVerdict time.Duration
+		var look func()
+		evictions := 0.0
+		look = func() {
+			for _, f := range r.fronts {
+				for _, p := range f.process.owner.Peers() {
+					if p.Running() > 0 && slices.ContainsFunc(r.fired[0].victims, func(v *process) bool { return v.name == p.Address.Name }) {
+						lastPermit = max(lastPermit, r.now-r.startAt+p.PermitEnd()-f.process.clock())
+					}
+				}
+			}
+			if r.evictions() > evictions {
+				evictions, lastVerdict = r.evictions(), r.elapsed()
+			}
+			if r.elapsed() < file.Duration.duration() {
+				r.after(time.Millisecond, look)
+			}
+		}
+		r.at(5.001, look)
+		r.run()
+		lastPermit, lastVerdict = lastPermit-r.fired[0].at, lastVerdict-r.fired[0].at
+		measured(t, "seed %d: the last permit ended after %.0f ms, and the last verdict came after %.0f", seed, ms(lastPermit), ms(lastVerdict))
+		if evictions == 0 || lastVerdict > max(lastPermit+60*time.Millisecond, 210*time.Millisecond) {
+			t.Error("want it within 60 ms of that, or within a heartbeat and a permit of the usual length")
+		}
+	}
+}

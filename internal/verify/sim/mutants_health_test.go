@@ -143,6 +143,9 @@ var healthMutants = []policyMutant{
 	{"a longer pause for a machine that stalls", "TestAMachineWhoseHostWithholdsItsCPUGetsTimeForALongerPause", []patch{
 		{"gateway/health/pauses.go", "withheldPermits = 6", "withheldPermits = 0"},
 	}},
+	{"witnesses are asked again ahead of time", "TestAVerdictComesAsTheLastPermitEnds", []patch{
+		{"gateway/health/witnesses.go", "end-d.witnessTime(h)-permit/16", "end"},
+	}},
 	{"a record of pauses", "TestAMachineThatHasLatelyPausedGetsTimeForALongerPause", []patch{
 		{"gateway/health/strain.go", "d.notePause(h, now)", ""},
 	}},
