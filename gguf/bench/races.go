@@ -41,6 +41,7 @@ var races = []race{
 	{name: "RPC, 2 stages, 1 stream that quotes", load: load{1, 150, 96, quotes}, stages: 2, goal: 2},
 	{name: "RPC, 2 stages, 1 stream that edits", load: load{1, 120, 96, edits}, stages: 2},
 	{name: "defaults, 1 stream", load: load{1, 32, 128, continues}, stages: 1, shares: true},
+	{name: "defaults, 32 streams", load: load{32, 16, 32, continues}, stages: 1, shares: true},
 }
 
 // leastWithDrafts is the goal for text that drafts do not help, as a share of the speed without them.

@@ -106,7 +106,7 @@ func (c Client) extend(ctx context.Context, address string, size int64, file *os
 	defer cancel(nil)
 	stall := time.AfterFunc(patience, func() { cancel(fmt.Errorf("the Hub has sent nothing for %v", patience)) })
 	defer stall.Stop()
-	response, err := c.get(ctx, address, have)
+	response, err := c.ask(ctx, http.MethodGet, address, have)
 	if err != nil {
 		return have, err
 	}

@@ -86,7 +86,14 @@ func (c Client) Fetch(ctx context.Context, name, revision string) ([]string, err
 	paths := under(filepath.Join(folder, "snapshots", commit), chosen)
 	for i, file := range chosen {
 		address := c.Endpoint + (&url.URL{Path: "/" + repository + "/resolve/" + commit + "/" + file}).EscapedPath()
-		if err := c.install(ctx, address, files[file], folder, paths[i]); err != nil {
+		b := files[file]
+		if !digestPattern.MatchString(b.Digest) { // a mirror may list only names
+			b, err = c.describe(ctx, address)
+		}
+		if err == nil {
+			err = c.install(ctx, address, b, folder, paths[i])
+		}
+		if err != nil {
 			return nil, fmt.Errorf("download %s: %w", file, err)
 		}
 	}
@@ -119,11 +126,11 @@ type blob struct {
 	Size   int64  `json:"size"`
 }
 
-// list returns a revision's commit and its large files.
+// list returns a revision's commit and its files.
 func (c Client) list(ctx context.Context, repository, revision string) (commit string, files map[string]blob, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	response, err := c.get(ctx, c.Endpoint+"/api/models/"+repository+"/revision/"+url.PathEscape(revision)+"?blobs=true", 0)
+	response, err := c.ask(ctx, http.MethodGet, c.Endpoint+"/api/models/"+repository+"/revision/"+url.PathEscape(revision)+"?blobs=true", 0)
 	if err != nil {
 		return "", nil, fmt.Errorf("it is no file here, and %w", err)
 	}
@@ -140,18 +147,38 @@ func (c Client) list(ctx context.Context, repository, revision string) (commit s
 	}
 	files = map[string]blob{}
 	for _, file := range listing.Siblings {
-		if filepath.IsLocal(file.Name) && digestPattern.MatchString(file.LFS.Digest) {
+		if filepath.IsLocal(file.Name) {
 			files[file.Name] = file.LFS
 		}
 	}
 	return listing.Commit, files, nil
 }
 
+// describe finds a file's digest and size in its headers.
+func (c Client) describe(ctx context.Context, address string) (blob, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	response, err := c.ask(ctx, http.MethodHead, address, 0)
+	if err != nil {
+		return blob{}, err
+	}
+	response.Body.Close()
+	tag := response.Header.Get("ETag")
+	for earlier := response; earlier != nil; earlier = earlier.Request.Response { // the Hub's own redirect knows better than its storage
+		tag = cmp.Or(earlier.Header.Get("X-Linked-ETag"), tag)
+	}
+	b := blob{strings.Trim(strings.TrimPrefix(tag, "W/"), `"`), response.ContentLength}
+	if !digestPattern.MatchString(b.Digest) || b.Size < 0 {
+		return blob{}, errors.New("the Hub gives no digest and size for it")
+	}
+	return b, nil
+}
+
 // errRefused is an answer that another try would not change.
 var errRefused = errors.New("check the name, and set HF_TOKEN if the model is gated or private")
 
-func (c Client) get(ctx context.Context, address string, from int64) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+func (c Client) ask(ctx context.Context, method, address string, from int64) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, address, nil)
 	if err != nil {
 		return nil, err
 	}

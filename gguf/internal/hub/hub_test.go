@@ -23,6 +23,7 @@ type mockHub struct {
 	sent    atomic.Int64 // bytes of files
 	breaks  bool         // each download after a third of the file
 	damages bool
+	mirrors bool // it lists only names
 }
 
 func content(name string) []byte { return bytes.Repeat([]byte(name), 30000) }
@@ -32,19 +33,26 @@ func (h *mockHub) start(t *testing.T, files ...string) Client {
 	mux.HandleFunc("/api/models/org/repo/revision/{revision}", func(w http.ResponseWriter, _ *http.Request) {
 		siblings := []any{map[string]any{"rfilename": "README.md"}}
 		for _, name := range files {
-			siblings = append(siblings, map[string]any{"rfilename": name, "lfs": blob{fmt.Sprintf("%x", sha256.Sum256(content(name))), int64(len(content(name)))}})
+			file := map[string]any{"rfilename": name}
+			if !h.mirrors {
+				file["lfs"] = blob{fmt.Sprintf("%x", sha256.Sum256(content(name))), int64(len(content(name)))}
+			}
+			siblings = append(siblings, file)
 		}
 		_ = json.NewEncoder(w).Encode(map[string]any{"sha": commit, "siblings": siblings})
 	})
 	mux.HandleFunc("/org/repo/resolve/"+commit+"/{file...}", func(w http.ResponseWriter, r *http.Request) {
 		data := content(r.PathValue("file"))
+		if h.mirrors {
+			w.Header().Set("ETag", fmt.Sprintf(`"%x"`, sha256.Sum256(data)))
+		}
 		if h.damages {
 			data[9]++
 		}
 		recorder := httptest.NewRecorder()
 		http.ServeContent(recorder, r, "", time.Time{}, bytes.NewReader(data))
 		body := recorder.Body.Bytes()
-		w.Header().Set("Content-Length", fmt.Sprint(len(body)))
+		w.Header().Set("Content-Length", recorder.Header().Get("Content-Length"))
 		w.WriteHeader(recorder.Code)
 		if h.breaks {
 			body = body[:min(len(body), len(data)/3)]
@@ -86,6 +94,10 @@ func TestNameChoosesFilesThatAreThenKept(t *testing.T) {
 		wantFiles(t, c, "org/repo:m.BF16.gguf", "m.BF16.gguf")
 		wantFiles(t, c, "org/repo:Q8_0", parts...)
 	}
+}
+
+func TestMirrorThatListsOnlyNamesServes(t *testing.T) {
+	wantFiles(t, (&mockHub{mirrors: true}).start(t, "m-Q4_K_M.gguf"), "org/repo", "m-Q4_K_M.gguf")
 }
 
 func TestStagesShareOneDownloadThatSurvivesBreaks(t *testing.T) {
