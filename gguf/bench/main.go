@@ -113,6 +113,7 @@ func (b *bench) cases() (all []benchCase) {
 	}
 	return append(all,
 		benchCase{"unguessable text, 1 stream", func(ctx context.Context) (result, error) { return b.costOfDrafts(ctx, load{1, 32, 48, invents}) }},
+		benchCase{"unguessable text, 8 streams", func(ctx context.Context) (result, error) { return b.costOfDrafts(ctx, load{8, 16, 24, invents}) }},
 		benchCase{"a stage killed", func(ctx context.Context) (result, error) { return b.fault(ctx, syscall.SIGKILL) }},
 		benchCase{"a stage frozen", func(ctx context.Context) (result, error) { return b.fault(ctx, syscall.SIGSTOP) }})
 }
