@@ -245,7 +245,7 @@ func (g *Generation) Resumable() bool { return g.resumable }
 func (g *Generation) Findable() bool {
 	moving := func(s slot) bool {
 		changes := slices.ContainsFunc(s.copies, func(b *Binding) bool { return b.announcedAt > 0 || len(s.copies) > 1 && b.peer.draining })
-		return s.current.phase != serving || changes
+		return s.current.phase != serving || g.replays(s) || changes
 	}
 	return g.id == 0 || g.Length() > g.movedAt && !slices.ContainsFunc(g.slots, moving)
 }
@@ -299,11 +299,7 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 
 // newHistory keeps one copy of a document, however many prompts begin with it.
 func (o *Owner) newHistory(prompt []model.Token) blocks.Array {
-	records := make([]byte, 0, len(prompt)*model.TokenBytes)
-	for _, token := range prompt {
-		records = binary.LittleEndian.AppendUint32(records, token)
-	}
-	return o.historyPool.NewSharedArray(records)
+	return o.historyPool.NewSharedArray(wire.BytesOf(prompt)) // which copies them
 }
 
 func (g *Generation) append(token model.Token) {

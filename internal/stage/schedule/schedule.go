@@ -34,11 +34,12 @@ const (
 )
 
 type scheduler struct {
-	holder   *holder.Holder
-	spec     model.Spec
-	limits   model.Limits // with no zeroes
-	stage    int
-	overlaps bool // see side.go
+	holder *holder.Holder
+	spec   model.Spec
+	limits model.Limits // with no zeroes
+	stage  int
+	// overlaps says whether transfers go beside calls at present, and mayOverlap whether the engine allows it. See side.go.
+	overlaps, mayOverlap bool
 	// stepBytes and copyBytes are the size of a position in a call and in a transfer.
 	stepBytes, copyBytes int
 
@@ -57,6 +58,8 @@ type scheduler struct {
 	// promptsSince is when prompts last began to wait for a call, and promptsTook how long their last took.
 	promptsSince, rebuildsSince clock.Time
 	promptsTook, owedToPrompts  time.Duration
+
+	rebuildCrowd int // how many rebuilds waited when they became too many to be in time, or 0
 
 	run, export, load costModel
 	sizes             sizes
@@ -84,11 +87,14 @@ type job struct {
 // New returns the scheduler for a holder.
 func New(h *holder.Holder) holder.Scheduler {
 	c := h.Config()
-	return &scheduler{
-		holder: h, spec: c.Spec, stage: c.Stage, limits: c.Limits, overlaps: c.Overlaps, lag: pace.Standing{Period: 250 * time.Millisecond},
-		run:       costModel{firstSize: firstSize(&c)},
+	s := &scheduler{
+		holder: h, spec: c.Spec, stage: c.Stage, limits: c.Limits, lag: pace.Standing{Period: 250 * time.Millisecond},
+		overlaps: c.Overlaps, mayOverlap: c.Overlaps,
+		run:       warmedUp(&c),
 		stepBytes: max(c.Spec.InBytes(c.Stage), c.Spec.OutBytes(c.Stage)), copyBytes: wire.CopyBytes(c.Spec, c.Stage),
 	}
+	s.resize()
+	return s
 }
 
 func (s *scheduler) Queue(b *holder.Binding, work holder.Work, now clock.Time) (putOff bool) {
@@ -147,9 +153,7 @@ func (s *scheduler) Deadline(now clock.Time) clock.Time {
 }
 
 func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
-	if s.sizes.batch == 0 {
-		s.resize()
-	}
+	s.reviewRebuilds(now)
 	switch {
 	case s.batchGoesNext(now):
 		s.fillBatch()
@@ -175,6 +179,7 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 		s.topUpWithBatch(0, now)
 	}
 	if steps, positions := s.holder.Job().Size(); steps > 0 {
+		s.overlaps = s.mayOverlap && !s.holder.Job().Watched()
 		return s.run.most(positions)
 	}
 	return s.expectedOfTransfers(&s.job)
@@ -358,6 +363,8 @@ func (s *scheduler) rebuildOrder(v *holder.View) clock.Time {
 		return own
 	case isResumedPrompt(v) && !s.holder.ShortOfMemory():
 		return clock.Never/2 + max(v.WorkSince, v.SteppedAt) + maxOverdue
+	case v.Role == wire.Current && s.rebuildCrowd > 0:
+		return clock.Never/4 + s.crowdOrder(v, own)
 	case v.Role == wire.Current && (own < promisedWait || s.holder.ShortOfMemory()): // short ones then keep coming
 		return clock.Never/4 + v.WorkSince - own
 	}
