@@ -1,6 +1,11 @@
 package audit
 
-import "fernhollow.example/baton/internal/record"
+import (
+	"slices"
+
+	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/sys/clock"
+)
 
 // This file holds drafts to the promises. One that is thrown away was no step. One whose token the owner has taken was.
 
@@ -14,25 +19,52 @@ func (b *binding) logged() int32 {
 	return max(b.reach(record.Stepped, never)-b.fruitless, b.reach(record.Kept, never))
 }
 
-// checkDrafts: no binding steps a position whose draft the owner has accepted. The one that drafted it keeps the result,
-// and an heir only rebuilds it.
+// checkDrafts: the owner accepts only drafts that every stage has run, and no binding then steps their positions.
+// The one that drafted them keeps the results, and an heir only rebuilds them.
 func (t *trial) checkDrafts() {
+	var passes []entry
 	accepted := map[int32]bool{}
 	for _, e := range t.binding(t.stages, 0).entries {
-		for position := e.from; e.kind == record.Foreseen && position < e.to; position++ {
+		if e.kind != record.Foreseen {
+			continue
+		}
+		passes = append(passes, e)
+		for position := e.from; position < e.to; position++ {
 			accepted[position] = true
 		}
 	}
-	if len(accepted) == 0 {
-		return
-	}
-	for _, b := range t.reigns {
-		for _, e := range b.entries {
-			for position := e.from; e.kind == record.Stepped && position < e.to; position++ {
-				if accepted[position] {
-					t.fail(StepOnce, "%v stepped position %d, whose draft the owner had accepted", b, position)
+	for stage := 0; stage < t.stages && len(passes) > 0; stage++ {
+		drafted := map[int32]int32{} // the end of each call's drafts, by their start
+		for _, b := range t.reigns {
+			for i := 0; b.stage == stage && i < len(b.entries); i++ {
+				switch e := &b.entries[i]; {
+				case e.kind == record.Drafted:
+					drafted[e.from] = max(drafted[e.from], e.to)
+				case e.kind == record.Stepped && e.coversAny(accepted):
+					t.fail(StepOnce, "%v stepped %v, whose draft the owner had accepted", b, e.span())
 				}
 			}
 		}
+		for _, e := range passes {
+			if drafted[e.from] < e.to && t.stageKnown(stage, e.at) {
+				t.fail(SameTokens, "the owner accepted drafts of %v, which stage %d had not run", e.span(), stage)
+			}
+		}
 	}
+}
+
+// stageKnown reports whether the record has all that a stage's current bindings did before a time of the owner's.
+func (t *trial) stageKnown(stage int, at clock.Time) bool {
+	return !slices.ContainsFunc(t.reigns, func(b *binding) bool {
+		return b.stage == stage && b.current <= at && at <= b.replaced() && b.holder.lostAfter(at+t.slack(b.holder, t.owner))
+	})
+}
+
+func (e *entry) coversAny(positions map[int32]bool) bool {
+	for position := e.from; position < e.to; position++ {
+		if positions[position] {
+			return true
+		}
+	}
+	return false
 }

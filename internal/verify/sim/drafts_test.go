@@ -19,8 +19,8 @@ func runWithDrafts(seed uint64, trace io.Writer) Result {
 		m = resumesMode
 	case 2:
 		m = flawsMode
-	case 3:
-		m.crowds, m.tiered = true, seed%2 == 0 && !m.covered && !m.gentle
+	case 3: // a crowd with poison fails innocent requests, with drafts or without: see journal/several-tokens-a-pass.md
+		m.crowds, m.tiered = !m.poisons, seed%2 == 0 && !m.covered && !m.gentle && !m.poisons
 	}
 	m.name, m.drafts = draftsMode, true
 	return runMode(&m, seed, trace)
