@@ -64,5 +64,6 @@ The first experiment got prompts one position at a time. `Limits.Slice` ends tha
 ## Not done
 
 - The PyTorch engine still names its threads and its processor in its version. On this AMD machine its products gave the same bits for 1 to 16 threads, in 18 shapes and types. But oneDNN chooses its kernels by the processor, and no Intel machine was at hand. A wrong guess would fail generations, so they stayed, until [each stage checked its own](threads-and-processors.md).
-- No GGUF repository could be reached, so downloads are tested against a mock. The benchmark converts SmolLM2 from its publisher's weights. The quiet machine could not fetch those, so its figures are for random weights.
-- Speculation. `State.Truncate` exists in package `native`, and the exactness tests run wrong positions and truncate them.
+- No GGUF repository could be reached, so downloads are tested against a mock. The benchmark converts SmolLM2 from its publisher's weights. The quiet machine could not fetch those, so its first figures were for random weights. [several-tokens-a-pass.md](several-tokens-a-pass.md) has those for trained ones.
+
+A later try against a real mirror of the Hub failed: it lists no digests, so the client saw no file at all. The client now asks for those in a file's headers, and has fetched SmolLM2's safetensors that way.

@@ -1,0 +1,47 @@
+# Several tokens in a pass
+
+## The problem
+
+A lone stream got one token for each round of its stages, and each stage read all its weights for that one position. On a CPU, a call of five positions costs little more than a call of one. With a reply that quotes its prompt, llama.cpp's RPC doubled its speed by speculation, and passed baton's.
+
+Four things stood in the way. A history only grows. A state could not shrink. Logs, checksums and copies take every computed position as final. And a step may not run twice.
+
+## The rule
+
+**Nothing enters a log on a guess.** Drafts ride beside a stream's next step, and each stage holds their outputs aside. The last stage returns the tokens after those that were right. In the next pass, a stage that finds the same input bytes again moves the held outputs to its log. It truncates the rest. `holder/drafts.go` has an example with positions.
+
+So copies, stored prefixes, remnants, resumes and preemption did not change. For a stream with no drafts, a step costs a few more tests of a nil pointer or a zero, and no byte on the wire. The holder, the owner, the message and the drafter are about 430 lines.
+
+## Choices
+
+Only the chosen forms were built, so these rest on reasons, and not on numbers.
+
+| Question | Chosen | Otherwise |
+| --- | --- | --- |
+| Who drafts? | The first stage. It has the tokens, and knows what a position costs and how busy it is | At the gateway, every stream would cost the scarcest CPU a search. The spec would have to say that stages take drafts, so `--drafts 0` would be another version of the model |
+| How does a stage learn what to keep? | It compares the next inputs with the drafts' | A design review had the next pass say "keep n". That is an order which a resume, an heir or a lost message can lack. The price is that an accepted position's activations are sent twice |
+| Compare what? | The bytes | With the log's 32-bit checksum, one wrong draft in four billion would pass. A large fleet has that many in hours |
+| When does the last stage log them? | In the next pass, as all stages do | At once, its log would be ahead of its inputs, which only a resume's may be |
+| What if a stage is replaced in mid-pass? | Accepted drafts raise the heir's resume point, so it rebuilds them. Drafts that are still on their way are refused | Accepting those would make the heir's steps second runs |
+| When to back off? | Each guess is scored against the real token, computed or not, by the length of its match. A draft is added while it raises the expected tokens a second | Backing off after misses needs a timer, and must waste drafts to notice that a quotation has begun |
+
+The price of a draft is the scheduler's measured cost of a position, times the number of stages or of streams, whichever is more. So a busy stage makes only drafts that are nearly certain. The priors and the default of 15 were set before any measurement, and have not been tuned.
+
+## What the simulator found
+
+`make sim MODE=drafts` runs the other modes with replies that can be guessed. About 8% of its steps are kept drafts. Its engine notices by itself if it is asked to compute a position again that it has just truncated.
+
+- **A wrong heir went unnoticed** (seed 7626 of the first 10,000). Tokens rested on drafts that no checksum covered yet. An heir rebuilt one differently, and the next stage took that for a wrong guess and stepped on. I had guarded only the last stage, by comparing tokens at the gateway. Now a sealed reader counts its accepted drafts as consumed, so the usual checksum covers them at every stage, and that comparison is gone.
+- A message with drafts that came by a detour which had ended was taken for the last stage's, and closed a link.
+
+One more came from reading the sampler. A draft of the end-of-text token would be accepted, and a grammar has no token to give after it, which would have failed the request. Drafts now stop before such a token.
+
+Five mutants remove the safeguards, and each is caught within 50 seeds. With only the resume point removed, the seal still gave it, and that mutant took 16,949 seeds.
+
+**Not of drafts.** With poison and a crowd that shares a prefix, innocent requests fail in 18 of 900 seeds on the plain model. On the guessable one, that is 38 with drafts off and 31 with them on. The mode leaves that mix out; see [shared-prefixes.md](shared-prefixes.md). In seed 40337, a resume failed for the conviction of a machine that had only declined its `Bind`.
+
+## Not built
+
+- Requests with log-probabilities get no drafts, since their notes would have to go round with them. Nor does batch work, or an inexact model.
+- The engine protocol has no truncation, so Python engines get none.
+- A second, smaller model would help text that repeats nothing. It would replace only `Holder.guess`.
