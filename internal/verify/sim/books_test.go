@@ -205,15 +205,15 @@ func TestPagesThatAMachineWroteAfterItWentWrongBindNoSuccessor(t *testing.T) {
 	d.expectService()
 }
 
-// Two machines differ on a new page. The flaw also shows on every second one of the pages that both have signed.
+// Two machines differ on a new page. The flaw also shows on every second or sixth one of the pages that both have signed.
 func TestANewPageConvictsNobodyBeforeBothSidesHaveRepeatedOldOnes(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(24) {
 		s := newSeededScript(t, seed, func(s *setup) { s.replicas, s.stages, s.checked, s.ownHosts = 2, 1, true, true })
 		s.runFor(someWriting + s.upTo(3*time.Second))
-		old, wrong := s.book().Pages, int(seed%2)
+		old, wrong, every := s.book().Pages, int(seed%2), []int{2, 6}[seed/12]
 		s.flaws = append(s.flaws, flaw{replica: wrong, share: 1, spares: func(seed uint32) bool {
 			at := slices.IndexFunc(old, func(p book.Page) bool { return uint32(p.Seed) == seed })
-			return at >= 0 && at%2 == 0
+			return at >= 0 && at%every != 1
 		}})
 		s.runFor(30 * time.Second)
 		measured(t, "%q are out", s.out())

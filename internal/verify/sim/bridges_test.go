@@ -84,7 +84,7 @@ func TestAResumeAtAGatewayThatAloneMissesAStageRedoesNoStep(t *testing.T) {
 				c = s.streamingVia(first, 400)
 			}
 			c.via = via
-			s.hangUpInAStep(c)
+			s.cutInAStep(c)
 			c.connect()
 			s.awaitRightAnswer(c)
 			expectNil(t, atMost("steps that ran again", s.stepsAgain(), 0))

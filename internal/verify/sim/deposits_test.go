@@ -73,21 +73,24 @@ func TestTheResultsOfAFinishedStreamOutliveTheDrainOfTheOnlyReplica(t *testing.T
 // The first successor has the results, and is killed.
 func TestAResumeTakesDepositedResultsAlong(t *testing.T) {
 	t.Parallel()
-	s := newScript(t, oneStage, replicas(1))
-	c := finishUnheard(s)
-	timeOut(s.stagesWhere(anyStage))
-	for replica := 1; replica <= 2; replica++ {
-		s.runFor(6 * time.Second)
-		s.forStages(func(p *process) {
-			if !p.dead {
-				s.kill(p)
-			}
-		})
-		s.join(replica)
+	for _, name := range []string{"its end is lost", "it is cut"} {
+		s := newScript(t, oneStage, replicas(1))
+		c := leftStreams[name](s)
+		s.runFor(100 * time.Millisecond)
+		timeOut(s.stagesWhere(anyStage))
+		for replica := 1; replica <= 2; replica++ {
+			s.runFor(6 * time.Second)
+			s.forStages(func(p *process) {
+				if !p.dead {
+					s.kill(p)
+				}
+			})
+			s.join(replica)
+		}
+		s.runFor(time.Second)
+		c.connect()
+		s.expectNoRepeat(c, name+", at the second successor")
 	}
-	s.runFor(time.Second)
-	c.connect()
-	s.expectNoRepeat(c, "at the second successor")
 }
 
 // haltAndHang has the only replica of the middle stage halt, and its successor hang in a call. It returns the stream's ending.

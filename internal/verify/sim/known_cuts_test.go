@@ -16,7 +16,7 @@ func TestAResumeAtAMuteGatewayRedoesNoStep(t *testing.T) {
 	gateway, own := s.gatewaysOf(2)[0], s.stagesOf(2)
 	s.streamingVia(gateway, 800)
 	c := s.streamingVia(s.gatewaysOf(1)[0], 400)
-	s.hangUpInAStep(c)
+	s.cutInAStep(c)
 	s.runFor(20 * time.Millisecond)
 	for _, p := range s.gatewaysOf(1) {
 		s.crash(p, betweenTurns, false, false)

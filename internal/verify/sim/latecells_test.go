@@ -59,7 +59,7 @@ func TestAHolderIsNotGivenUpWhileHandshakesStillArrive(t *testing.T) {
 	c := s.streamingVia(s.gatewaysOf(1)[0], 100)
 	last, front := s.at(c, 1), s.gatewaysOf(2)[0]
 	s.streamingVia(front, 400)
-	s.hangUpInAStep(c)
+	s.cutInAStep(c)
 	stages := slices.DeleteFunc(s.stagesOf(1), func(p *process) bool { return p == last })
 	for _, p := range s.gatewaysOf(1) {
 		s.crash(p, betweenTurns, false, false)

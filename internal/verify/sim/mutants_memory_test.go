@@ -64,7 +64,7 @@ var memoryMutants = []policyMutant{
 	{"a saved prefill is no cached prefix", "TestAPreemptedStreamDoesNotWaitForALongPrefill", []patch{
 		{"gateway/owner/preemption.go", " && g.left.passed == 0", ""},
 	}},
-	{"a preempted heir keeps its standby", "TestAnHeirWithNoRoomKeepsItsStateAndItsPlace", []patch{
+	{"a preempted heir keeps its standby", "TestAnHeirThatIsPreemptedBeforeItHasLoadedKeepsItsState", []patch{
 		{"stage/holder/cache.go", "wire.Copying || m.Preempted", "wire.Copying"},
 	}},
 	{"a wait goes on at an heir", "TestAnHeirWithNoRoomKeepsItsStateAndItsPlace", []patch{
@@ -79,16 +79,16 @@ var memoryMutants = []policyMutant{
 	{"small streams stop passing a large one", "TestSmallRequestsDoNotKeepPassingALargeOne", []patch{
 		{"stage/holder/preemption.go", "m.overdue == nil &&", "false &&"},
 	}},
-	{"a wait outlasts a preemption", "TestOverfilledFleetsKeepThePromise", []patch{
+	{"a wait outlasts a preemption", "TestAStreamThatIsPreemptedWhileItWaitsToReturnWaitsNoLonger", []patch{
 		{"stage/holder/service.go", " + b.service.waitedBefore", ""},
 	}},
 	{"rebuilds are offered again", "TestLongerRebuildsDoNotStarveAShortOne", []patch{
 		{"stage/holder/preemption.go", "h.reofferRebuilds(now)", ""},
 	}},
-	{"a resume finds a victim's state", "TestOverfilledFleetsKeepThePromise", []patch{
+	{"a resume finds a victim's state", "TestAResumeTakesOverAVictimsNextLaunch", []patch{
 		{"stage/holder/reuse.go", "b.isSpentVictim(b.knownTo(m))", "false"},
 	}},
-	{"a resume behind a victim learns its names", "TestAPreemptedStreamOutlastsItsGateway", []patch{
+	{"a resume behind a victim learns its names", "TestAResumeFindsTheStateThatWasSavedAfterItsCut", []patch{
 		{"stage/holder/savednames.go", "if len(saved.keys) == 0 ||", "if true ||"},
 	}},
 	{"no memory for a silent gateway", "TestASilentGatewaysVictimTakesNoMemory", []patch{

@@ -327,7 +327,7 @@ func TestASecondResumePrefersResultsToTheirHeir(t *testing.T) {
 	s := newScript(t, oneStage, replicas(1), func(s *setup) { s.cost = time.Millisecond })
 	c := s.streaming(2000)
 	seen := len(c.request.Seen) - 1
-	s.hangUpInAStep(c)
+	s.cutInAStep(c)
 	s.runFor(10 * time.Second)
 	for range 2 {
 		c.hangUp(0)

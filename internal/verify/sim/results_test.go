@@ -18,9 +18,15 @@ const proxyPatience = 33 * time.Second
 // leftStreams are the ways in which a client comes to lack some tokens that the stages have computed.
 var leftStreams = map[string]func(s *script) *client{
 	"its end is lost": finishUnheard,
+	"its client hangs up": func(s *script) *client {
+		c := s.resumable(200)
+		s.next(record.Stepped, s.stages-1)
+		c.hangUp(0)
+		return c
+	},
 	"it is cut": func(s *script) *client {
 		c := s.resumable(200)
-		s.hangUpInAStep(c)
+		s.cutInAStep(c)
 		return c
 	},
 	"its gateway is killed": func(s *script) *client {
@@ -103,7 +109,7 @@ func TestAFullHolderGivesAResumeItsResults(t *testing.T) {
 	s := newScript(t, replicas(1), func(s *setup) { s.stages, s.memory, s.stateBytes, s.cost = 2, 256<<10, 256, 10*time.Microsecond })
 	c := s.send(0, owner.Request{Prompt: randomPrompt(s.random, 500), MaxTokens: 60, Resumable: true})
 	s.awaitTokens(c, 5)
-	s.hangUpInAStep(c)
+	s.cutInAStep(c)
 	s.runFor(100 * time.Millisecond)
 	s.awaitTokens(s.send(0, owner.Request{Prompt: randomPrompt(s.random, 500), MaxTokens: 200}), 1)
 	for replica := 1; replica <= 3; replica++ {

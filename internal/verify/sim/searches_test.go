@@ -11,10 +11,10 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// hangUpInAStep leaves a stream whose last stage has a result that no gateway will get.
-func (s *script) hangUpInAStep(c *client) {
+// cutInAStep leaves a stream whose last stage has a result that no gateway will get.
+func (s *script) cutInAStep(c *client) {
 	s.next(record.Stepped, s.stages-1)
-	c.hangUp(0)
+	c.cutWithNoRest()
 }
 
 // cutWithNoRest ends a stream as a hand-off does, so that it leaves no transcript.
@@ -46,7 +46,7 @@ func TestAResumeWaitsForTheLinkThatComesBackLast(t *testing.T) {
 			s := newScript(t, change)
 			c := s.streaming(20)
 			last := s.at(c, 2)
-			s.hangUpInAStep(c)
+			s.cutInAStep(c)
 			s.runFor(20 * time.Millisecond)
 			s.request(20, 200) // so that the gateway misses its holders
 			s.after(3*time.Second, s.part(s.gateway(), s.stagesWhere(anyStage)))
@@ -224,7 +224,7 @@ func TestAResumeWaitsForAHolderBehindABriefCut(t *testing.T) {
 		s.runFor(2 * time.Second)
 		last := s.at(c, 2)
 		late := s.pick(func(p *process) bool { return p.info.Stage == 2 && p != last && p != s.at(other, 2) })
-		s.hangUpInAStep(c)
+		s.cutInAStep(c)
 		s.runFor(20 * time.Millisecond)
 		switch state {
 		case "lost":

@@ -55,7 +55,7 @@ func (s *script) computedTwice(c *client, before int) (again int) {
 }
 
 func TestAConvictionRepeatsNoEarlierStepOfAPromptThatBeganFromState(t *testing.T) {
-	for _, kind := range []string{"a cached prefix", "a wrong cached prefix", "a resume", "a resume from a wrong cached prefix"} {
+	for _, kind := range []string{"a cached prefix", "a wrong cached prefix", "a resume", "a resume from a wrong cached prefix", "a wrong prefix at the only heir"} {
 		for _, seed := range []uint64{0, 1, 30, 38, 46, 54, 58, 70} {
 			t.Run(fmt.Sprint(kind, seed), func(t *testing.T) {
 				s := newSeededScript(t, seed, ownMachines, cachesForLong, func(s *setup) {
@@ -67,6 +67,11 @@ func TestAConvictionRepeatsNoEarlierStepOfAPromptThatBeganFromState(t *testing.T
 					s.flaws = append(s.flaws, flaw{replica: s.at(first, stage).info.Replica, stage: stage, share: 1, spares: func(seed uint32) bool { return seed != first.seed() }})
 				}
 				s.awaitTokens(first, 5)
+				if strings.Contains(kind, "only heir") { // so the last stage must go on where the prefix is
+					for _, p := range s.stagesWhere(func(p *process) bool { return stage == 1 && p.info.Stage == 2 && p != s.at(first, 2) }) {
+						s.kill(p)
+					}
+				}
 				shared := map[bool]int{true: 640}[kind != "a resume"]
 				prompt := slices.Concat(first.request.Prompt[:shared], randomPrompt(s.random, 3900-shared))
 				c := s.send(0, owner.Request{Prompt: prompt, MaxTokens: 20, Sampling: first.request.Sampling, Resumable: true})

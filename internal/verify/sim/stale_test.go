@@ -93,7 +93,7 @@ func resumeFromGuests(t *testing.T, restarted, gateways int) (stepsAgain int) {
 	for !slices.Contains(guests, s.at(c, 1)) {
 		c = s.streamingVia(s.gatewaysOf(1)[0], 400)
 	}
-	s.hangUpInAStep(c)
+	s.cutInAStep(c)
 	c.via = s.gatewaysOf(3)[0]
 	c.connect()
 	s.awaitClients()
@@ -126,7 +126,7 @@ func TestTheDirectorysReturnCostsNoHolderItsWork(t *testing.T) {
 			s.restart(restarted)
 			s.runFor(4 * time.Second)
 			c := s.streamingVia(gateway, 400)
-			s.hangUpInAStep(c)
+			s.cutInAStep(c)
 			c.connect()
 			for range 12 {
 				s.streamingVia(gateway, 400)
@@ -151,7 +151,7 @@ func TestTheReturnOfAWipedDirectoryCostsNoHolderItsWork(t *testing.T) {
 	mend()
 	s.runFor(3 * time.Second)
 	c := s.streamingVia(gateway, 400)
-	s.hangUpInAStep(c)
+	s.cutInAStep(c)
 	c.connect()
 	s.awaitTokens(c, 5)
 	for range 6 {

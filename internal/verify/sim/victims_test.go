@@ -1,10 +1,15 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // turnLong has admission expect short answers, and accept long ones. Two do not fit a stage, and a rebuild takes 10 s.
@@ -203,4 +208,95 @@ func TestAVictimsLastStepPreemptsNobody(t *testing.T) {
 		s.expect(older.preemptions == 0 && waited < 100*time.Millisecond, "want never, and under 100 ms")
 		s.finish()
 	}
+}
+
+// The other stream takes the memory before the resume comes. Only the holder knows the names under which it has saved the state.
+func TestAResumeFindsTheStateThatWasSavedAfterItsCut(t *testing.T) {
+	t.Parallel()
+	for _, after := range []time.Duration{0, 300 * time.Millisecond, 600 * time.Millisecond} {
+		s := rivals(t, twoGateways)
+		s.nextVictim()
+		s.runFor(after)
+		c := s.clients[0]
+		s.next(record.Stepped, 0)
+		c.cutWithNoRest()
+		s.awaitTokens(s.clients[1], 5)
+		since := len(s.record)
+		c.connect()
+		s.awaitTokens(c, 5)
+		s.expect(!s.computesFromTheStart(since), "measured: after %v, its state was rebuilt", after)
+	}
+}
+
+// The heir is preempted while its standby is still on the disk.
+func TestAnHeirThatIsPreemptedBeforeItHasLoadedKeepsItsState(t *testing.T) {
+	t.Parallel()
+	s := costly(t, oneStage, standbys, func(s *setup) { s.stateBytes, s.memory, s.cost, s.readTime = 256, 900_000, 3*time.Millisecond, 10*time.Millisecond })
+	c := s.streaming(2700)
+	s.runFor(time.Second)
+	s.expect(c.stream.generation.Spare(0).Stored(), "its standby is in the engine")
+	s.crash(s.at(c, 0), betweenTurns, false, false)
+	s.next(record.Current, 0)
+	since := len(s.record)
+	s.askForMemory(c, 0)
+	s.verdict()
+	s.expect(len(c.generations) > 1, "it was not preempted")
+	s.expect(!s.computesFromTheStart(since), "measured: its state was rebuilt")
+}
+
+func TestAStreamThatIsPreemptedWhileItWaitsToReturnWaitsNoLonger(t *testing.T) {
+	t.Parallel()
+	for _, transferCost := range []time.Duration{0, 100 * time.Millisecond} {
+		waits := map[bool]time.Duration{}
+		for _, again := range []bool{false, true} {
+			s := rivals(t, func(s *setup) { s.device.importCost, s.device.exportCost = transferCost, transferCost })
+			c := s.nextVictim()
+			if s.runFor(time.Second); again {
+				s.askForMemory(c, 0)
+			}
+			last := c.tokenAt
+			s.awaitTokens(c, 1)
+			waits[again] = s.now - last
+		}
+		if measured(t, "it waited %v, and %v if it was preempted again", waits[false], waits[true]); waits[true] > waits[false]+100*time.Millisecond {
+			t.Error("want at most 100 ms more")
+		}
+	}
+}
+
+// The stages have the old launch's bindings, which are still being saved, beside those of the next.
+func TestAResumeTakesOverAVictimsNextLaunch(t *testing.T) {
+	t.Parallel()
+	s := rivals(t, func(s *setup) {
+		s.gateways, s.stages, s.device.importCost, s.device.exportCost = 2, 2, 100*time.Millisecond, 100*time.Millisecond
+	})
+	c := s.clients[1]
+	before := len(c.generations)
+	s.await("its next launch", func() bool { return len(c.generations) > before })
+	s.runFor(20 * time.Millisecond)
+	s.crash(c.stream.gateway, betweenTurns, false, false)
+	s.awaitTokens(c, 2)
+	launches := len(c.generations) - before - 1
+	s.expect(launches == 1, "measured: the resume took %d launches", launches)
+}
+
+// askForMemory has a stage ask for a stream's preemption, as it does when an older one lacks room.
+func (s *script) askForMemory(c *client, stage int) {
+	holder, m := s.at(c, stage), new(wire.Preempt)
+	for _, e := range s.record {
+		if e.Kind == record.Current && e.Stage == stage && e.Generation == c.generations[len(c.generations)-1] {
+			m.Binding = e.Binding
+		}
+	}
+	holder.turn(func(clock.Time) {
+		holder.links.Each(func(session *link.Session) {
+			if session.Peer().Instance == c.stream.gateway.links.Instance() {
+				new(wire.Coder).Send(session, m)
+			}
+		})
+	})
+}
+
+func (s *script) computesFromTheStart(since int) bool {
+	return slices.ContainsFunc(s.record[since:], func(e recorded) bool { return (e.Kind == record.Stepped || e.Kind == record.Rebuilt) && e.From == 0 })
 }
