@@ -170,7 +170,7 @@ func (s *Session) sendGreeting(kind uint8, now clock.Time) {
 	g := greeting{
 		kind: kind, protocol: Protocol, session: s.id, attempt: s.attempt, resuming: s.everUp,
 		from: Peer{Identity: t.names[len(t.names)-1], Instance: t.instance, Address: t.address}, to: s.target,
-		received: s.received, sentAt: now, juror: t.juror, disowned: s.out.results.disowned,
+		received: s.received, sentAt: now, juror: t.juror, disowned: s.disowned.own,
 	}
 	t.sendFrame(s.conn, g.write)
 }
@@ -204,7 +204,7 @@ func (t *Table) greet(conn ConnID, frame []byte, now clock.Time) {
 		t.network.Close(conn) // our claim is still on its way to us, or the dialer has moved on
 	case !known || t.retired && s == nil:
 		t.refuse(conn, Refused, fmt.Sprintf("this is not %s under epoch %v", hello.to.Name, hello.to.Epoch), now)
-	case s == nil && hello.resuming, s != nil && s.endsForResults(&hello, now):
+	case s == nil && hello.resuming:
 		t.refuse(conn, Forgotten, "no such session", now)
 	default:
 		if s == nil {
@@ -243,14 +243,12 @@ func (s *Session) takeAnswer(frame []byte, now clock.Time) {
 		s.disconnect(now)
 		return
 	}
-	if !s.endsForResults(&welcome, now) {
-		s.establish(&welcome, now)
-		s.startWatch()
-	}
+	s.establish(&welcome, now)
+	s.startWatch()
 }
 
 func (s *Session) establish(g *greeting, now clock.Time) {
-	s.noteName(g.from)
+	s.noteName(g)
 	s.table.hangUp(&s.rival)
 	s.table.hangUp(&s.bridging)
 	s.peer, s.up, s.everUp, s.connAt, s.heardAt = g.from, true, true, now, now

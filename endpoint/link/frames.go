@@ -74,7 +74,7 @@ type greeting struct {
 	received uint64 // the last frame that the sender has
 	sentAt   clock.Time
 	juror    directory.Juror
-	disowned uint64 // see results.go
+	disowned uint64 // see disowned.go
 }
 
 func (g *greeting) fields(c *codec.Codec) {

@@ -26,6 +26,7 @@ type side struct {
 	dialing   bool
 	unsent    [][]byte
 	messages  []string
+	disowned  []string
 	endings   []Reason
 	queueWait time.Duration
 	logged    bytes.Buffer
@@ -38,7 +39,10 @@ func newSide(name string, instance uint64) *side {
 	return s
 }
 
-func (s *side) Message(_ *Session, message []byte, _ clock.Time) error {
+func (s *side) Message(from *Session, message []byte, _ clock.Time) error {
+	if from.Disowned() {
+		s.disowned = append(s.disowned, string(message))
+	}
 	s.messages = append(s.messages, string(message))
 	return nil
 }

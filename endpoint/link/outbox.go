@@ -18,10 +18,10 @@ var chunkPools [32]sync.Pool
 // outbox keeps a session's frames until the peer has them. Messages are lent, or copied once into the
 // frame that carries them. Frames are cut from pooled chunks, so an idle session holds nothing.
 type outbox struct {
-	frames  []outFrame // numbered from acked+1
-	acked   uint64
-	bytes   int
-	results results
+	frames   []outFrame // numbered from acked+1
+	acked    uint64
+	bytes    int
+	messages uint64 // ever
 
 	chunk *[]byte
 	used  int // of chunk
@@ -47,7 +47,7 @@ func (o *outbox) add(head, body []byte) {
 
 // reserveMessage returns room for the first n bytes of a message that has some more on loan.
 func (o *outbox) reserveMessage(n, lent int) []byte {
-	o.results.all++
+	o.messages++
 	room := o.reserve(frameData, lengthBytes+n)
 	binary.LittleEndian.PutUint32(room, uint32(n+lent))
 	return room[lengthBytes:]

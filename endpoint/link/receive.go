@@ -174,7 +174,7 @@ func (s *Session) deliver(body []byte, now clock.Time) {
 			t.previewer.Preview(messages)
 		}
 		for _, message := range messages {
-			if !s.closed && t.handler.Message(s, message, now) != nil {
+			if s.disowned.delivered++; !s.closed && t.handler.Message(s, message, now) != nil {
 				t.end(s, Garbled, now)
 			}
 		}

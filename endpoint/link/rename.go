@@ -22,15 +22,13 @@ func (s *Session) takeNewName(frame []byte, now clock.Time) {
 		s.disconnect(now)
 		return
 	}
-	if s.endsForResults(&g, now) {
-		return
-	}
-	s.noteName(g.from)
+	s.noteName(&g)
 	s.peer, s.provenUntil = g.from, 0
 }
 
-func (s *Session) noteName(peer Peer) {
-	if peer.Identity == s.peer.Identity {
+func (s *Session) noteName(g *greeting) {
+	peer := g.from
+	if s.disowned.peers = g.disowned; peer.Identity == s.peer.Identity {
 		return
 	}
 	s.provenUntil = 0 // a proof is for one name

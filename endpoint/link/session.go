@@ -75,6 +75,7 @@ type Session struct {
 	promised    clock.Time // the end of the longest proof that we gave, by our clock
 	held        [][]byte   // frames that wait for a proof
 	heldBytes   int
+	disowned    disowned
 	wantsProof  bool
 	wantedAt    clock.Time
 	askedAt     clock.Time

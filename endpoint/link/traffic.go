@@ -8,7 +8,7 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// This file counts what sessions carry and how long it takes, for operators. Only results.go decides by a count.
+// This file counts what sessions carry and how long it takes, for operators. No decision rests on it.
 
 // Traffic is one session's totals, and the present state of its path.
 type Traffic struct {

@@ -59,7 +59,7 @@ func (c *Court) Guest() *Tenure {
 func (c *Court) Visit(name string, i Invitation, now clock.Time) link.Identity {
 	if c.config.Stage != nil && c.KeepsInstance(now) {
 		c.config.Stage.LeaveEpoch(now)
-		c.links.DisownResults()
+		c.links.Disown()
 	}
 	t := NewTenure(i.Lease, now)
 	t.renewedAt -= i.Lease // so the directory counts as late from the start

@@ -172,6 +172,11 @@ type Detour struct{ Pair }
 
 func (*Detour) kind() uint8 { return kindDetour }
 
+// Rewind tells a log's holder that its positions from one on were thrown away, since it had lost their epoch.
+type Rewind struct{ Data }
+
+func (*Rewind) kind() uint8 { return kindRewind }
+
 // Copy carries positions to a standby. Its payload is their state, then [LogBytes] for each, then
 // four bytes for each: the checksum of the stage's input up to and including that position.
 // From the last stage there may follow a list of the notes of its last positions.
@@ -287,6 +292,13 @@ const (
 	// RemnantOverhead is what each takes beside its size.
 	RemnantOverhead = 256
 )
+
+// Disown marks all its results as old, if the sender has lost the epoch under which it sent them.
+func (m *Remnant) Disown(from *link.Session) {
+	if from.Disowned() {
+		m.Old, m.OldAccepted = m.Length, m.First
+	}
+}
 
 // Left is how long the results are still to be kept, since the message may have been long on its way.
 func (m *Remnant) Left(from *link.Session, now clock.Time) time.Duration {

@@ -131,11 +131,13 @@ type Transcribed struct {
 	Transcript
 	// More means that the holder has more notes, and sends them if it is asked again.
 	More bool
+	// Outputs means that the tokens are the holder's own results, which no owner may have had.
+	Outputs bool
 }
 
 func (*Transcribed) kind() uint8 { return kindTranscribed }
 func (m *Transcribed) fields(c *codec.Codec) {
 	c.Uint64(&m.Generation)
 	m.Transcript.fields(c)
-	c.Bool(&m.More)
+	c.Flags(&m.More, &m.Outputs)
 }

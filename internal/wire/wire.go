@@ -102,6 +102,7 @@ const (
 	kindLend
 	kindTranscribed
 	kindDrafted
+	kindRewind
 )
 
 var makers = [...]func() Message{
@@ -125,7 +126,7 @@ var makers = [...]func() Message{
 	kindAnswers: maker[Answers], kindPages: maker[Pages],
 	kindClaim: maker[Claim], kindClaimed: maker[Claimed], kindUnclaim: maker[Unclaim],
 	kindFindTurn: maker[FindTurn], kindFoundTurn: maker[FoundTurn], kindLend: maker[Lend],
-	kindTranscribed: maker[Transcribed], kindDrafted: maker[Drafted],
+	kindTranscribed: maker[Transcribed], kindDrafted: maker[Drafted], kindRewind: maker[Rewind],
 }
 
 func maker[T any, P interface {

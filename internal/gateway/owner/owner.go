@@ -167,11 +167,11 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	}
 	switch m := message.(type) {
 	case *wire.Data:
-		if !o.detours.passToReader(m.Pair, bytes) {
+		if !flow.IsStale(&o.coder, s, m) && !o.detours.passToReader(m.Pair, bytes) {
 			return o.takeTokens(s, m, payload, nil, now)
 		}
 	case *wire.Drafted:
-		if !o.detours.passToReader(m.Pair, bytes) {
+		if !flow.IsStale(&o.coder, s, &m.Data) && !o.detours.passToReader(m.Pair, bytes) {
 			return o.takeDrafted(s, m, payload, now)
 		}
 	case *wire.Subscribe:
@@ -199,6 +199,7 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		*wire.Judged, *wire.Answers, *wire.Pages, *wire.Passed, *wire.Checked, *wire.Convictions:
 		o.config.Policy.Heard(p, m, now)
 	case *wire.Remnant:
+		m.Disown(s)
 		o.custody.take(p, m, payload, now)
 	case *wire.Ready:
 		o.with(m.Binding, func(b *Binding) { o.takeReady(b, m, now) })
@@ -211,7 +212,9 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Reused:
 		o.with(m.Binding, func(b *Binding) { o.takeReused(b, m, now) })
 	case *wire.Transcribed:
-		o.takeTranscribed(m, now)
+		if !m.Outputs || !s.Disowned() {
+			o.takeTranscribed(m, now)
+		}
 	case *wire.InCall:
 		o.with(m.Binding, func(b *Binding) { b.call, b.unannounced = *m, false })
 	case *wire.Yielded:

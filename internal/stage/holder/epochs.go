@@ -63,6 +63,20 @@ func (b *binding) leaveEpoch() {
 	if b.drafts != nil {
 		b.drafts.held.out = b.drafts.held.out[:0]
 	}
+	for _, f := range b.feeds {
+		f.Rewound = false
+	}
+}
+
+// rewind takes the news that some old results were still on their way.
+func (h *Holder) rewind(b *binding, m *wire.Rewind) {
+	for _, f := range b.feeds {
+		if f.Pair() == m.Pair {
+			f.Rewind(m)
+		}
+	}
+	h.wantRefill(b)
+	h.pump(b)
 }
 
 // oldEnd is the first output that the binding may send.
@@ -93,10 +107,7 @@ func (b *binding) withholds() bool {
 
 // lacksOld reports whether a reader must not be sent the log from where it is. An owner only compares the tokens that it has.
 func (h *Holder) lacksOld(b *binding, f *feed) bool {
-	if h.isLast() {
-		return max(f.Next(), b.notedFrom) < b.oldEnd()
-	}
-	return f.Next() < b.oldEnd()
+	return b.old != nil && f.Next() < b.old.end && (!h.isLast() || b.notedFrom < b.old.end)
 }
 
 // refillEnd is the first output that a reader can have from the log, and not only from a refill.

@@ -257,9 +257,15 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	}
 	switch m := message.(type) {
 	case *wire.Data:
-		return h.takeData(s, m, payload, now)
+		if !flow.IsStale(&h.coder, s, m) {
+			return h.takeData(s, m, payload, now)
+		}
 	case *wire.Drafted:
-		return h.takeDrafted(s, m, payload, now)
+		if !flow.IsStale(&h.coder, s, &m.Data) {
+			return h.takeDrafted(s, m, payload, now)
+		}
+	case *wire.Rewind:
+		h.with(m.Source, func(b *binding) { h.rewind(b, m) })
 	case *wire.Repeat:
 		return h.takeRepeat(s, m, now)
 	case *wire.Copy:

@@ -57,20 +57,6 @@ func (b *binding) noteAt(position int) string {
 // sendOutputs sends a reader the released outputs that it lacks, and reports whether its link is congested.
 // Each token that the owner may lack goes by itself, with its note.
 func (h *Holder) sendOutputs(b *binding, f *feed) (congested bool) {
-	from := f.Next()
-	switch {
-	case b.old != nil && h.lacksOld(b, f):
-		return false
-	case h.links.Unrenewed(h.tickedAt): // if the holder became a guest, they would cost it the whole link
-		return from < b.released
-	}
-	if congested = h.sendReleased(b, f); f.Next() > from {
-		f.Link.SentResults()
-	}
-	return congested
-}
-
-func (h *Holder) sendReleased(b *binding, f *feed) (congested bool) {
 	if b.drafts != nil && h.sendDrafted(b, f) {
 		return false
 	}

@@ -150,10 +150,7 @@ func (h *Holder) sendRefilled(b *binding, f *feed) (congested bool) {
 	if r == nil || r.life.dropped() || f.Next() < r.log.First() {
 		return false
 	}
-	from := f.Next()
-	if congested = f.PumpWith(&r.log, h.sumsToSend(r), b.refilled); f.Next() > from {
-		f.Link.SentResults()
-	}
+	congested = f.PumpWith(&r.log, h.sumsToSend(r), b.refilled)
 	if !h.copiesLog {
 		h.forgetLog(r, min(b.sent(), b.refilled))
 	}

@@ -95,6 +95,7 @@ func (h *Holder) takeRemnant(s *link.Session, m *wire.Remnant, payload []byte, n
 		return nil
 	}
 	m.For = m.Left(s, now)
+	m.Disown(s)
 	answer := &wire.Inherited{Ref: wire.Ref{Binding: m.Binding}, Tag: m.Tag}
 	if m.Binding = (wire.Key{m.Binding, h.links.Instance()}).Next(nil)[0]; m.Deposit {
 		return h.takeDeposit(m, payload, now)

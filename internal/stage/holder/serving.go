@@ -179,7 +179,7 @@ func (h *Holder) pump(b *binding) {
 			continue
 		}
 		h.repeat(b, f)
-		if h.sendRefilled(b, f) || f.Next() >= b.log.First() && h.sendOutputs(b, f) {
+		if h.sendRefilled(b, f) || f.Next() >= b.log.First() && !h.lacksOld(b, f) && h.sendOutputs(b, f) {
 			h.congested.Add(b)
 		}
 	}

@@ -30,8 +30,7 @@ func (h *Holder) sendTokens(o *owner, generation uint64, b *binding, known int) 
 		h.addNotes(&t, b)
 	}
 	if len(t.Tokens) > 0 {
-		h.sendTranscript(o, generation, &t, known)
-		o.link.SentResults()
+		h.sendTranscript(o, wire.Transcribed{Generation: generation, Outputs: h.isLast() && !h.config.Spec.Inexact}, &t, known)
 	}
 }
 

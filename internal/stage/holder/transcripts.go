@@ -100,18 +100,17 @@ func (h *Holder) sendTranscripts(o *owner, generation uint64, tag wire.Tag, know
 		if known >= t.From { // a drain need not wait for the resume any more
 			t.since, t.cut = now-lingerTime, false
 		}
-		if h.sendTranscript(o, generation, &t.Transcript, known) {
+		if h.sendTranscript(o, wire.Transcribed{Generation: generation}, &t.Transcript, known) {
 			t.until, t.handedOn, t.offeredTo = now+wire.ResultsTime, false, nil
 		}
 	}
 }
 
-func (h *Holder) sendTranscript(o *owner, generation uint64, t *wire.Transcript, known int) bool {
+func (h *Holder) sendTranscript(o *owner, m wire.Transcribed, t *wire.Transcript, known int) bool {
 	if !t.Adds(known) {
 		return false
 	}
-	m := &wire.Transcribed{Generation: generation}
 	m.Transcript, m.More = t.After(known)
-	h.coder.Send(o.link, m)
+	h.coder.Send(o.link, &m)
 	return true
 }

@@ -143,3 +143,26 @@ func TestAGuestDeliversItsOldResultsIfItsNameHadNoOtherHolder(t *testing.T) {
 		s.verdict()
 	}
 }
+
+// A cut holds some outputs up until their stage is a guest, and its name has a successor.
+func TestAResultThatIsStillOnItsWayDoesNotOutlastItsEpoch(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		s := withJuries(t, seed, 3, replicas(1))
+		host, from, to := s.gateway(), s.processes[seed%3], s.processes[seed%3+1]
+		for range 6 {
+			c := s.newClient(s.upTo(time.Second), 20, 400)
+			c.via, c.request.Resumable = host, false
+		}
+		s.runFor(1500 * time.Millisecond)
+		if to.owner != nil {
+			to = host
+		}
+		s.after(1100*time.Millisecond, func() { s.after(1200*time.Millisecond, s.block(from, to)) })
+		_, heal := s.splitWithOneGateway(host)
+		s.awaitClients()
+		heal()
+		measured(t, "seed %d: %d streams failed", seed, countFailed(s.clients))
+		s.verdict()
+	}
+}

@@ -122,6 +122,9 @@ var juryMutants = []policyMutant{
 	{"until it has its name back", "TestAGuestDeliversItsOldResultsIfItsNameHadNoOtherHolder", []patch{
 		{"stage/holder/epochs.go", " && !b.old.forGood", " && false"},
 	}},
+	{"results on their way are thrown away", "TestAResultThatIsStillOnItsWayDoesNotOutlastItsEpoch", []patch{
+		{"jury/guests.go", "c.links.Disown()", ""},
+	}},
 	{"a guest refills old outputs", "TestAGuestComputesOldOutputsAgainForANewReader", []patch{
 		{"stage/holder/epochs.go", "max(h.logStart(b), b.oldEnd())", "h.logStart(b)"},
 	}},

@@ -32,7 +32,9 @@ func Appended(before, after uint32) uint32 {
 type Feed struct {
 	Link   *link.Session
 	Credit int
-	next   wire.Data // From is the next position to send
+	// Rewound is set by Rewind, and must be cleared for the next loss of an epoch.
+	Rewound bool
+	next    wire.Data // From is the next position to send
 }
 
 // NewFeed returns the feed that a subscription asks for.
@@ -84,6 +86,21 @@ func (f *Feed) PumpWith(log *blocks.Array, sums []uint32, upTo int) (congested b
 		}
 	}
 	return false
+}
+
+// Rewind takes a [wire.Rewind]. Those of one loss come in order, so only the first counts.
+func (f *Feed) Rewind(m *wire.Rewind) {
+	if !f.Rewound {
+		f.next.From, f.Rewound = min(f.next.From, m.From), true
+	}
+}
+
+// IsStale reports whether some positions come from an epoch that their sender has lost. If so, it tells that they are thrown away.
+func IsStale(coder *wire.Coder, s *link.Session, m *wire.Data) bool {
+	if s.Disowned() {
+		coder.Send(s, &wire.Rewind{Data: *m})
+	}
+	return s.Disowned()
 }
 
 // Inlet is the reading end. Its cursor outlives any one source.
