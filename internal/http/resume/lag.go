@@ -12,12 +12,12 @@ import (
 // dearer, so few go at a time unless the gateway has nearly stopped. See journal/a-slow-gateway.md.
 
 const (
-	// A gateway lags if its tokens wait for over leastLag, and lagRatio times as long as most ready peers' lately have.
+	// A gateway lags if its tokens have lately waited for over leastLag, and lagRatio times as long as most ready peers'.
 	leastLag = 25 * time.Millisecond
 	lagRatio = 4
 	// lagInertia is how many ticks a lag takes to count nearly in full, so that one pause moves nothing.
 	lagInertia = 4
-	// lagMemory is how many ticks it takes to be forgotten in a peer. On busy hosts, each gateway is the quickest now and then.
+	// lagMemory is how many ticks it takes to be forgotten. A slow gateway looks well at times, above all once it has been emptied.
 	lagMemory = 40
 	// lossLag times the share of a gateway's packets that come after a lost one counts as its lag.
 	lossLag = time.Second
@@ -53,7 +53,7 @@ func (w *watch) noteLags() {
 	w.pools = max(float64(all)/float64(max(ours, 1)), 1)
 	for _, g := range w.gateways {
 		g.betterPeers = 0
-		if g.lag > leastLag {
+		if g.recentLag > leastLag {
 			g.betterPeers = g.peersFarAhead(ready[g.peers()])
 		}
 	}
@@ -79,7 +79,7 @@ func (g *gateway) peersFarAhead(ready []*gateway) int {
 	for _, peer := range ready {
 		switch {
 		case peer == g:
-		case g.lag > lagRatio*peer.recentLag:
+		case g.recentLag > lagRatio*peer.recentLag:
 			ahead++
 		default:
 			others++

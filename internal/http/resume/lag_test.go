@@ -124,6 +124,20 @@ func TestALaggingGatewayGetsNoNewRequest(t *testing.T) {
 	})
 }
 
+func TestAGatewayThatHasLaggedGetsNewRequestsOnlyAfterAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := newFake(), newFake()
+		a.beat.Lag, b.beat.Live = 200, 1000
+		p := newPool(t, direct(a, b))
+		a.lag(0)
+		for posts, after := range []time.Duration{time.Second, 4 * time.Second} {
+			time.Sleep(after)
+			open(t, p)
+			wantPosts(t, []*fake{a, b}, posts, 1)
+		}
+	})
+}
+
 func TestResumesTakeTurnsButNoneWaitsForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, began := open(t, newPool(t, direct(newFake()))).watch, time.Now()
