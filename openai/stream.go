@@ -33,7 +33,7 @@ const dataField = "data: "
 
 // eventStream sends a completion as server-sent events. The shared [writers] send its tokens while
 // the socket takes them at once. The request's own goroutine does all that may block: the opening,
-// the ending, comments, and tokens for a client that is behind.
+// the ending, and whatever is for a client that is behind.
 type eventStream struct {
 	wake     chan struct{} // the request's goroutine
 	writers  *writers
@@ -82,23 +82,16 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, openi
 	defer writers.throttle.ration.streams.Add(-1)
 	baton.Announce(c.generation, writers.line, s)
 	defer context.AfterFunc(ctx, s.poke)()
-	timer := time.NewTimer(keepAliveGap)
-	defer timer.Stop()
-	for s.sendNews(); !s.ended(); {
-		timer.Reset(s.keepAlive())
+	defer writers.silences.watch(s)()
+	for s.sendNews(); !s.ended(); s.sendNews() {
+		s.keepAlive()
 		s.mu.Unlock()
-		called := true
 		select {
 		case <-s.wake:
 		case <-c.generation.Ready(): // the writers' line was full
-		case <-timer.C:
-			called = false // tokens that wait in line must not pass the throttle
 		}
 		s.mu.Lock()
 		s.broken = s.broken || ctx.Err() != nil || s.conn.writeBacklog() != nil
-		if called || s.silence() >= keepAliveGap-timerGrain {
-			s.sendNews()
-		}
 	}
 	switch {
 	case s.broken:
@@ -180,6 +173,31 @@ func (s *eventStream) trySendNews() {
 	if len(s.conn.backlog) > 0 || s.ended() {
 		s.poke()
 	}
+}
+
+// tryKeepAlive is [eventStream.keepAlive] for any goroutine, and never blocks.
+func (s *eventStream) tryKeepAlive() time.Duration {
+	if !s.mu.TryLock() {
+		return inStep(timerGrain)
+	}
+	defer s.mu.Unlock()
+	switch silent := s.silence(); {
+	case silent < min(s.gap, keepAliveGap)-timerGrain: // tokens that wait in line must not pass the throttle
+		return inStep(s.gap - silent)
+	case s.parses() || len(s.conn.backlog) > 0 || s.ended():
+		s.poke()
+		return inStep(max(s.gap-silent, timerGrain))
+	}
+	s.conn.eager = true
+	defer func() {
+		if s.conn.eager = false; len(s.conn.backlog) > 0 || s.ended() {
+			s.poke()
+		}
+	}()
+	if s.sendNews(); s.ended() {
+		return keepAliveGap
+	}
+	return s.keepAlive()
 }
 
 func (s *eventStream) beginEvent() []byte { return append(s.buffer, dataField...) }

@@ -25,6 +25,7 @@ type writers struct {
 	stopped <-chan struct{}
 
 	throttle *throttle
+	silences silences
 	// otherWait is a time.Duration: what a token waits for the CPU or in the network, however short the line is.
 	otherWait atomic.Int64
 }
