@@ -39,6 +39,7 @@ All entries follow, by subject.
 - [Logs that outweigh the state](large-logs.md)
 - [Ending a drain whose time is up](flushing-halts.md)
 - [A resume goes forward](a-resume-goes-forward.md)
+- [Several tokens in a pass](several-tokens-a-pass.md)
 - [Keeping an inexact model's notes at the first stage](notes-at-the-first-stage.md)
 - [Evidence of an exit, and handshakes that cannot be relayed](evidence-of-exit.md)
 - [The data plane: one system call each way, and nothing held while idle](data-plane.md)
@@ -97,6 +98,7 @@ All entries follow, by subject.
 - [Keeping batches under churn](batches-under-churn.md)
 - [Copies at the network's rate](copies-at-the-networks-rate.md)
 - [Standbys that keep level with a device](level-standbys.md)
+- [Real sizes on separate machines](real-sizes-on-machines.md)
 - [The cost of a byte](cost-of-a-byte.md)
 - [A stream that waits after a loss keeps its place in line](a-victims-place-in-line.md)
 - [Overload costs only the excess](overload-costs-the-excess.md)
