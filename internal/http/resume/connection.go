@@ -41,7 +41,7 @@ type connection struct {
 	quiet     time.Duration
 	flowing   bool // the present silence follows a token, and its caller is reading
 	pace      pace
-	shed      bool // it counts in its gateway's moving, until endMove
+	shed      bool // it counts in its gateway's moving, until its stream has gone on
 }
 
 // newConnection puts a connection under watch. The caller holds the lock.

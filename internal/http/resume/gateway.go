@@ -67,7 +67,7 @@ type gateway struct {
 	carrier *carrier
 	stop    context.CancelFunc
 	asking  atomic.Int32        // our requests that it has yet to answer
-	moving  atomic.Int32        // our streams that it has shed, until they are accepted elsewhere
+	moving  atomic.Int32        // our streams that it has shed, until they go on
 	turns   *semaphore.Weighted // see awaitTurn
 
 	// The rest is guarded by the watch's lock.

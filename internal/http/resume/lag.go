@@ -114,12 +114,20 @@ func (c *connection) notePace() {
 	}
 }
 
-// lateness is by how much its last token was late, or its next is already. That includes waits for its stages.
-func (c *connection) lateness() time.Duration {
-	if c.pace.tokens == 0 {
-		return 0
+// gain is how much longer than usual a stream of a lagging gateway is likely to wait there. That includes waits for its stages.
+//
+// While tokens still come, the best time to leave is just after one, since a move adds to the wait so far.
+// So a stream that is silent stays, unless its wait is far longer than its last.
+func (c *connection) gain() time.Duration {
+	g, p := c.gateway, c.pace
+	switch {
+	case p.tokens == 0:
+	case c.quiet == 0 && g.lag > leastLag:
+		return max(p.latest-p.usual, min(g.lag, g.tokenLag)) // a late pulse alone may come through a load balancer
+	case c.quiet >= p.latest+moveTime:
+		return c.quiet - p.usual
 	}
-	return max(c.pace.latest, c.quiet) - c.pace.usual
+	return 0
 }
 
 // shed hangs up on those of a lagging gateway's streams that would be better off elsewhere. They then resume.
@@ -127,24 +135,16 @@ func (w *watch) shed(g *gateway) {
 	if !g.lags() {
 		return
 	}
-	expected := min(g.lag, g.tokenLag) // a late pulse alone may come through a load balancer
 	for c := range g.connections {
 		cost := moveTime + w.lineTime(g.moving.Load())/time.Duration(g.betterPeers)
 		reading := c.waits.Load()%2 == 1 // or else it would not go on
-		if max(c.lateness(), expected) >= cost && c.movable.Load() && reading && c.ctx.Err() == nil {
+		if c.gain() >= cost && reading && c.ctx.Err() == nil {
 			c.shed = true
 			g.moving.Add(1)
 			c.hangUp(errLagging)
 			g.counts.Lagging++
 			g.untold.lagging++
 		}
-	}
-}
-
-// endMove is for a connection that is closed, once its stream has been accepted elsewhere or has ended.
-func (c *connection) endMove() {
-	if c.shed {
-		c.gateway.moving.Add(-1)
 	}
 }
 

@@ -63,6 +63,28 @@ func TestLateStreamsLeaveAGatewayThatIsToBlame(t *testing.T) {
 	}
 }
 
+func TestAStreamLeavesJustAfterATokenUnlessItIsStuck(t *testing.T) {
+	for name, c := range map[string]struct {
+		late, stuck, longest time.Duration
+	}{"tokens are late": {late: 200 * ms, longest: 300 * ms}, "none comes": {stuck: time.Minute, longest: 400 * ms}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				a, b := newFake(), newFake()
+				s := openAt(t, newPool(t, direct(a, b)), b)
+				time.AfterFunc(450*ms, func() {
+					a.delayTokens(c.late)
+					a.hold(false, c.stuck)
+					if c.stuck == 0 {
+						time.Sleep(550 * ms) // so that the blame comes in the middle of a wait
+					}
+					a.lag(100 * ms)
+				})
+				wantBetween(t, wantWhole(t, s, 1), 0, c.longest+5*ms)
+			})
+		})
+	}
+}
+
 func TestNoStreamMovesForLessThanAMoveCosts(t *testing.T) {
 	for name, happens := range map[string]func(a, b *fake){
 		"a small lag that lasts": func(a, _ *fake) { a.lag(40 * ms); a.delayTokens(40 * ms) },
@@ -141,7 +163,9 @@ func TestAGatewayThatHasLaggedGetsNewRequestsOnlyAfterAWhile(t *testing.T) {
 func TestResumesTakeTurnsButNoneWaitsForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, began := open(t, newPool(t, direct(newFake()))).watch, time.Now()
+		w.mu.Lock()
 		lost := w.gateways[0]
+		w.mu.Unlock()
 		for range turnsPerGateway - 1 {
 			w.awaitTurn(t.Context(), lost)
 		}
@@ -162,7 +186,9 @@ func TestAllPoolsShareTheTurnsAtALostGatewaysPeers(t *testing.T) {
 		gateways[3].beat.Cell = "other"
 		w := open(t, newPool(t, direct(gateways...))).watch
 		time.Sleep(2 * tick)
+		w.mu.Lock()
 		lost := w.gateways[slices.IndexFunc(w.gateways, func(g *gateway) bool { return g.base == "http://gateway0" })]
+		w.mu.Unlock()
 		if turns := w.turnsAfter(lost); turns != 2*turnsPerGateway/16 {
 			t.Errorf("a pool with one stream of 16 has %d turns at two peers", turns)
 		}

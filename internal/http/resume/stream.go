@@ -78,8 +78,9 @@ type Stream struct {
 	due    []Event
 	err    error
 
-	resumes int
-	strays  int // earlier tries of its own, each of which could still take its place once
+	shedFrom *gateway // until it has had a token elsewhere
+	resumes  int
+	strays   int // earlier tries of its own, each of which could still take its place once
 	// mayBeBilled means that one of them may have reached a gateway.
 	mayBeBilled bool
 	inDoubt     bool // see begin
@@ -224,16 +225,34 @@ func (s *Stream) noteToken(token model.Token, cursor []byte) {
 	s.cursor = append(s.cursor[:0], cursor...)
 	s.lostFor, s.pause, s.cuts = 0, 0, 0
 	s.conn.movable.Store(true)
+	s.endMove()
 	if s.strays <= 0 && !s.started.Load() {
 		s.started.Store(true)
 	}
 }
 
+// closeConnection returns how long it had been silent.
+func (s *Stream) closeConnection() time.Duration {
+	quiet := s.conn.close() // after which the watch sheds it no more
+	if s.conn.shed {
+		s.endMove()
+		s.shedFrom = s.conn.gateway
+	}
+	return quiet
+}
+
+func (s *Stream) endMove() {
+	if s.shedFrom != nil {
+		s.shedFrom.moving.Add(-1)
+		s.shedFrom = nil
+	}
+}
+
 func (s *Stream) end(err error) {
 	if s.conn != nil {
-		s.conn.close()
-		s.conn.endMove()
+		s.closeConnection()
 	}
+	s.endMove()
 	s.conn, s.err = nil, s.orSuperseded(err)
 	s.watch.count(s.counts.ending(s.err))
 	s.release()
@@ -317,8 +336,7 @@ func (s *Stream) body() []byte {
 // resume replaces a lost connection, or ends the stream.
 func (s *Stream) resume(cause error) {
 	lost := s.conn
-	wasted := lost.close()
-	defer lost.endMove()
+	wasted := s.closeConnection()
 	// A gateway that keeps a stream alive may be computing a long prompt. If one after another then cuts it, that is no chance.
 	if s.cuts++; s.cuts > leastTries {
 		now, _ := s.watch.now()
