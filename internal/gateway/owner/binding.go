@@ -54,7 +54,8 @@ type Binding struct {
 	phase       phase
 	reason      string // why it is being replaced
 	abrupt      bool
-	forgone     bool       // see [Binding.Forgo]
+	slow        bool       // see [Binding.AskLittle]
+	forgone     bool       // likewise
 	stateful    bool       // it had state when it handed back
 	serial      uint64     // see Newer
 	leftAt      clock.Time // when it last changed its phase

@@ -218,8 +218,9 @@ func (o *Owner) swapRoles(old *Binding, now clock.Time) {
 	o.warmLinks(b)
 }
 
-// Forgo has a current binding freed once it is replaced, instead of becoming a copy.
-func (b *Binding) Forgo() { b.forgone = true }
+// AskLittle is for a current binding whose holder is slow to answer. An abrupt handover then reads only results
+// from it that nobody else has. With forgo it is freed afterwards, instead of becoming a copy.
+func (b *Binding) AskLittle(forgo bool) { b.slow, b.forgone = true, forgo }
 
 // keepsState reports whether a binding that has been replaced has state, which its holder has the time and the room to keep.
 func (b *Binding) keepsState() bool {

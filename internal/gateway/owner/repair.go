@@ -87,11 +87,11 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 	return order, done
 }
 
-// leavesNoResult reports whether a binding that is left in haste has only outputs that the next stage had used before its
-// own move. That stage's heir then catches up from this one's, and not from a holder that may be slow to answer.
+// leavesNoResult reports whether a slow binding has only outputs that the next stage had used before its
+// own move. That stage's heir then catches up from this one's heir. Otherwise a route's stages on one slow machine would leave one by one.
 func (o *Owner) leavesNoResult(old *Binding) bool {
 	g, next := old.generation, old.stage+1
-	return old.abrupt && next < len(g.slots) && old.final <= g.Current(next).resume && wire.CopiesLog(o.config.Spec, old.stage)
+	return old.slow && old.abrupt && next < len(g.slots) && old.final <= g.Current(next).resume && wire.CopiesLog(o.config.Spec, old.stage)
 }
 
 // seal sends a Seal unless that is done already, and reports whether the reader has answered.

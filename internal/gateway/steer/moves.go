@@ -131,10 +131,9 @@ func (s *Gateway) moveWithoutCopy(p *place) {
 		}
 		reason := p.holder.Reason
 		if p.holder.IsLeftForSlowness(p.now) && !p.holder.Leaving {
-			reason = health.IsSlow   // though its answer may be late just now
-			if movable(p.g, at(b)) { // making a copy of its state would hold up its other streams' handovers
-				p.current.Forgo()
-			}
+			reason = health.IsSlow // though its answer may be late just now
+			// Keeping its state as a copy would hold up its other streams' handovers.
+			p.current.AskLittle(movable(p.g, at(b)))
 		}
 		s.moveTo(p, b, reason, true)
 	default:
