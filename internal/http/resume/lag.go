@@ -12,12 +12,12 @@ import (
 // dearer, so few go at a time unless the gateway has nearly stopped. See journal/a-slow-gateway.md.
 
 const (
-	// A gateway lags if its tokens wait for over leastLag, and lagRatio times as long as most ready peers' lately have.
+	// A gateway lags if its tokens have lately waited for over leastLag, and lagRatio times as long as most ready peers'.
 	leastLag = 25 * time.Millisecond
 	lagRatio = 4
 	// lagInertia is how many ticks a lag takes to count nearly in full, so that one pause moves nothing.
 	lagInertia = 4
-	// lagMemory is how many ticks it takes to be forgotten in a peer. On busy hosts, each gateway is the quickest now and then.
+	// lagMemory is how many ticks it takes to be forgotten. A slow gateway looks well at times, above all once it has been emptied.
 	lagMemory = 40
 	// lossLag times the share of a gateway's packets that come after a lost one counts as its lag.
 	lossLag = time.Second
@@ -53,7 +53,7 @@ func (w *watch) noteLags() {
 	w.pools = max(float64(all)/float64(max(ours, 1)), 1)
 	for _, g := range w.gateways {
 		g.betterPeers = 0
-		if g.lag > leastLag {
+		if g.recentLag > leastLag {
 			g.betterPeers = g.peersFarAhead(ready[g.peers()])
 		}
 	}
@@ -79,7 +79,7 @@ func (g *gateway) peersFarAhead(ready []*gateway) int {
 	for _, peer := range ready {
 		switch {
 		case peer == g:
-		case g.lag > lagRatio*peer.recentLag:
+		case g.recentLag > lagRatio*peer.recentLag:
 			ahead++
 		default:
 			others++
@@ -114,12 +114,20 @@ func (c *connection) notePace() {
 	}
 }
 
-// lateness is by how much its last token was late, or its next is already. That includes waits for its stages.
-func (c *connection) lateness() time.Duration {
-	if c.pace.tokens == 0 {
-		return 0
+// gain is how much longer than usual a stream of a lagging gateway is likely to wait there. That includes waits for its stages.
+//
+// While tokens still come, the best time to leave is just after one, since a move adds to the wait so far.
+// So a stream that is silent stays, unless its wait is far longer than its last.
+func (c *connection) gain() time.Duration {
+	g, p := c.gateway, c.pace
+	switch {
+	case p.tokens == 0:
+	case c.quiet == 0 && g.lag > leastLag:
+		return max(p.latest-p.usual, min(g.lag, g.tokenLag)) // a late pulse alone may come through a load balancer
+	case c.quiet >= p.latest+moveTime:
+		return c.quiet - p.usual
 	}
-	return max(c.pace.latest, c.quiet) - c.pace.usual
+	return 0
 }
 
 // shed hangs up on those of a lagging gateway's streams that would be better off elsewhere. They then resume.
@@ -127,24 +135,16 @@ func (w *watch) shed(g *gateway) {
 	if !g.lags() {
 		return
 	}
-	expected := min(g.lag, g.tokenLag) // a late pulse alone may come through a load balancer
 	for c := range g.connections {
 		cost := moveTime + w.lineTime(g.moving.Load())/time.Duration(g.betterPeers)
 		reading := c.waits.Load()%2 == 1 // or else it would not go on
-		if max(c.lateness(), expected) >= cost && c.movable.Load() && reading && c.ctx.Err() == nil {
+		if c.gain() >= cost && reading && c.ctx.Err() == nil {
 			c.shed = true
 			g.moving.Add(1)
 			c.hangUp(errLagging)
 			g.counts.Lagging++
 			g.untold.lagging++
 		}
-	}
-}
-
-// endMove is for a connection that is closed, once its stream has been accepted elsewhere or has ended.
-func (c *connection) endMove() {
-	if c.shed {
-		c.gateway.moving.Add(-1)
 	}
 }
 
