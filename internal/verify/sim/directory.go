@@ -186,6 +186,8 @@ type view struct {
 	seen    bool // at least once
 	pending bool
 	stale   int // faults that hold its watch up
+	// saved is set if the copy in its folder has fallen behind.
+	saved []directory.Record
 }
 
 // refreshView tells a gateway, after a delay, how the directory differs from its view. Changes

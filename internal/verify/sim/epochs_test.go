@@ -90,7 +90,7 @@ func TestAGuestWithholdsAResultThatNobodyHasAccepted(t *testing.T) {
 		s.crash(lost, betweenTurns, false, false)
 		c.via = s.liveGateways()[0]
 		s.restart(lost)
-		_, heal := s.splitWithOneGateway(c.via)
+		stages, heal := s.splitWithOneGateway(c.via)
 		s.await("the gateway", c.via.admits)
 		c.connect()
 		s.awaitClients()
@@ -98,6 +98,9 @@ func TestAGuestWithholdsAResultThatNobodyHasAccepted(t *testing.T) {
 		measured(t, "seed %d: the stream ended with %v", seed, c.err)
 		s.verdict()
 		failed += countFailed(s.clients)
+		for _, stage := range stages {
+			s.expect(s.count(record.Rebuilt, stage) == 0, "measured: seed %d: %v computed its old results again", seed, stage)
+		}
 		s.expect(s.stepsAgain() == 0, "measured: seed %d: %d steps ran again", seed, s.stepsAgain())
 	}
 	if measured(t, "%d streams had such a result", failed); failed == 0 {

@@ -44,7 +44,11 @@ func (p *process) recall(now clock.Time) {
 	if last == nil || last.folderLost || p.view.seen {
 		return
 	}
-	if records := last.court.Listed(); len(records) > 0 {
+	records := slices.Clone(last.view.saved)
+	if records == nil {
+		records = last.court.Listed()
+	}
+	if len(records) > 0 {
 		incarnation := records[0].Epoch.Incarnation
 		p.owner.SetDeal(last.owner.Dealt(), now)
 		p.court.Recall(slices.DeleteFunc(records, func(r directory.Record) bool { return r.Name == p.name }), now)

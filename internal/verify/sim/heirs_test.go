@@ -25,7 +25,7 @@ func TestStagesKeepTheirNamesThroughARestartOfAllGatewaysWithNoDirectory(t *test
 	}
 }
 
-// Its jurors give its name away, and then restart on its side of the cut.
+// Its jurors give its name away, and then restart on its side of the cut, with views that still list it.
 func TestAnHeirKeepsItsPredecessorsWord(t *testing.T) {
 	t.Parallel()
 	for _, forget := range forgettings {
@@ -34,6 +34,9 @@ func TestAnHeirKeepsItsPredecessorsWord(t *testing.T) {
 		stage, gateways := s.at(c, 0), s.liveGateways()
 		c.hangUp(time.Minute)
 		s.runFor(time.Millisecond)
+		for _, gateway := range gateways {
+			gateway.view.saved = gateway.court.Listed()
+		}
 		heal := s.partFrom(stage)
 		forget(s)
 		s.await("a successor", s.rival(stage).hasItsName)

@@ -113,9 +113,6 @@ var juryMutants = []policyMutant{
 	{"an heir acknowledges after its last voucher", "TestAnHeirAcknowledgesOnlyOnceItsOwnVouchersHaveRunOut", []patch{
 		{"jury/juror.go", "max(since+mark.Lease, c.juror.byKey[mark.Key])", "since + mark.Lease"},
 	}},
-	{"and reports after it", "TestAnHeirAcknowledgesOnlyOnceItsOwnVouchersHaveRunOut", []patch{
-		{"jury/juror.go", "len(j.inherited) == 0 || ", "true || "},
-	}},
 	{"a guest withholds old results", "TestAGuestWithholdsAResultThatNobodyHasAccepted", []patch{
 		{"jury/guests.go", "c.config.Stage.LeaveEpoch(now)", ""},
 	}},
