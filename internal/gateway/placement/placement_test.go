@@ -3,8 +3,10 @@ package placement_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strings"
+	"slices"
 	"testing"
 	"time"
 
@@ -214,6 +216,32 @@ func TestStandbysSpreadEvenly(t *testing.T) {
 				if count > each*16/10 || replicas >= 40 && count > each*12/10 {
 					t.Errorf("of %d replicas, %d to a host, number %d has %d standbys, and the mean is %d", replicas, perHost, h.Replica, count, each)
 				}
+			}
+		}
+	}
+}
+
+// Replicas take the first free number, so zones lie on the ring in any order.
+func TestAZonesLossGivesEverySurvivorAboutTheSameShare(t *testing.T) {
+	const each = 1000
+	for _, replicas := range []int{12, 40, 48} {
+		shuffled := rand.New(rand.NewPCG(1, 1)).Perm(replicas)
+		for order, zoneOf := range map[string]func(replica int) int{
+			"in turn": func(r int) int { return r % 3 }, "in blocks": func(r int) int { return 3 * r / replicas }, "by chance": func(r int) int { return shuffled[r] % 3 },
+		} {
+			fleet, holders := newFleet(replicas, 0, 1, ownHost)
+			for _, h := range holders {
+				h.Zone = fmt.Sprint(zoneOf(h.Replica))
+			}
+			fleet.Set(holders, true, 0, 1)
+			lost := slices.DeleteFunc(slices.Clone(holders), func(h *placement.Holder) bool { return h.Stage > 0 || h.Zone != "0" })
+			takeovers := map[int]int{}
+			for i := range each * len(lost) {
+				takeovers[fleet.Partner(needOf(lost[i%len(lost)]), uint64(i), now).Replica]++
+			}
+			mean, most := each*len(lost)/(replicas-len(lost)), slices.Max(slices.Collect(maps.Values(takeovers)))
+			if most > mean*5/4 {
+				t.Errorf("with %d replicas in zones %s, one takes over %d streams, and the mean is %d", replicas, order, most, mean)
 			}
 		}
 	}

@@ -19,18 +19,25 @@ const maxPartners = 10
 const sameZone, sameMachine = 1, 2
 
 // partnersOf returns the replicas that keep a replica's standbys: on other machines, and in other zones
-// if there are any. They are evenly spaced, so every gateway picks the same, every replica is picked
-// equally often, and a lost machine has few of any one's. In a large fleet they are on the far half of
-// the ring, since neighbours were often started together and fail together.
+// if there are any. They are evenly spaced, so every gateway picks the same, and a lost machine has few of any one's.
+//
+// With zones, the replicas of one take turns at all the others, so that its loss gives each survivor the same share.
+// With none, they are on the far half of the ring, since neighbours were often started together and fail together.
 func (f *Fleet) partnersOf(home *Replica) []*Replica {
 	if home.partners != nil {
 		return home.partners
 	}
 	var safest []*Replica
 	least := math.MaxInt
-	near := (len(f.ring) - max(len(f.ring)/2, maxPartners)) / 2
-	for steps := 1; steps < len(f.ring); steps++ {
-		r := f.ring[(home.place+steps)%len(f.ring)]
+	start, near, shift := home.place, (len(f.ring)-max(len(f.ring)/2, maxPartners))/2, 0
+	if f.zones {
+		start, near, shift = 0, -1, f.placeInZone(home)
+	}
+	for steps := range f.ring {
+		r := f.ring[(start+steps)%len(f.ring)]
+		if r == home {
+			continue
+		}
 		risk := 2 * f.sharedRisk(home, r)
 		if min(steps, len(f.ring)-steps) <= near {
 			risk++
@@ -44,9 +51,19 @@ func (f *Fleet) partnersOf(home *Replica) []*Replica {
 	}
 	home.partners = make([]*Replica, min(len(safest), maxPartners))
 	for i := range home.partners {
-		home.partners[i] = safest[(2*i+1)*len(safest)/(2*len(home.partners))]
+		home.partners[i] = safest[((2*i+1)*len(safest)/(2*len(home.partners))+shift)%len(safest)]
 	}
 	return home.partners
+}
+
+// placeInZone returns how many of its zone's replicas come before one on the ring.
+func (f *Fleet) placeInZone(home *Replica) (place int) {
+	for _, r := range f.ring[:home.place] {
+		if r.zone == home.zone {
+			place++
+		}
+	}
+	return place
 }
 
 // sharedRisk is higher the more likely it is that some stage of two replicas is lost at once.
