@@ -188,8 +188,8 @@ func TestAResumeTakesTheBindingThatGotFurthest(t *testing.T) {
 		s := newScript(t, replicas(1), slowCalls)
 		c := s.streaming(20)
 		s.next(record.Stepped, 1)
-		gateway, stage, id := c.stream.gateway, s.at(c, 1), c.stream.generation.ID()
-		session, coder := s.peerOf(stage).Session(), new(wire.Coder)
+		gateway, id := c.stream.gateway, c.stream.generation.ID()
+		session, coder := c.stream.generation.Current(1).Peer().Session(), new(wire.Coder)
 		gateway.turn(func(clock.Time) {
 			coder.Send(session, &wire.Bind{Binding: 1, Generation: id, Stage: 1, Role: wire.Rebuilding, Tag: c.request.Tag, Prompt: 20, Known: 20, Positions: 220})
 			coder.Send(session, &wire.Activate{Binding: 1})
