@@ -173,6 +173,7 @@ type Detector struct {
 	heardByLook       clock.Time // the latest report before judgedAt
 	touch             touch
 	hearing           hearing
+	stop              stop
 	anyone, elsewhere contact    // with any machine, and with any but the gateway's own
 	candidatesAt      clock.Time // see pollCandidates
 	wantsCandidates   bool
@@ -274,6 +275,7 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 // Judge brings every verdict up to date. It reports whether an answer is late, so that the next
 // call should come soon.
 func (d *Detector) Judge(now clock.Time) (late bool) {
+	d.stop = d.latestStop(now)
 	watched := 0
 	for _, h := range d.holders {
 		late = d.watch(h, now) || late

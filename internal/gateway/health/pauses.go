@@ -43,29 +43,36 @@ func (d *Detector) notePause(h *Holder, now clock.Time) {
 // noteQueue takes a report. A cable that has held a packet up for some time can hold all of them up for as long.
 func (d *Detector) noteQueue(h *Holder, now clock.Time) {
 	if s, p := h.Link.Session(), &h.domain.pauses; s != nil && d.machines {
-		if wait := s.NetworkWait(d.config.Permit / 4); wait > d.config.Permit/4 {
+		wait := min(s.NetworkWait(d.config.Permit/4), s.Queueing()-d.stoppedWithin(s.Queueing(), now))
+		if wait > d.config.Permit/4 {
 			*p = pauses{max(p.lately(now), wait), now}
 		}
 	}
 }
 
-// mayPause is for how long a suspect may only be pausing. Machines pause one by one, so that does not explain a silent zone.
+// mayPause is for how long a suspect may only be pausing: as any machine may, and by what its own has shown.
+// Machines pause one by one, so neither explains a silent zone.
 //
 // A host's pause stops the whole machine, and is far commoner than a loss of power. So a machine that is
 // silent by itself may pause for a quarter of a permit more than a process whose neighbours are heard.
-func (d *Detector) mayPause(h *Holder) (silence time.Duration) {
+func (d *Detector) mayPause(h *Holder) (usual, shown time.Duration) {
 	if h.InSilentZone() {
-		return 0
+		return 0, 0
 	}
-	if d.machines && h.domain.heardAt < h.suspectedAt {
-		headStart := max(h.silent(d.judgedAt)-(d.judgedAt-h.domain.heardAt), 0) // its neighbours were heard later
-		silence = min(headStart, slowestBeat(d.Permit(h))) + d.beforePause(h.domain) + d.config.Permit*5/4
-		silence += time.Duration(h.domain.withheld.lately(h.domain.heardAt) * withheldPermits * float64(d.config.Permit))
+	m, least := h.domain, d.config.Permit/wakingLooks
+	began := d.beatDue(h) // the pause did, at the latest, so long after the holder's last report
+	if d.machines && m.heardAt < h.suspectedAt {
+		headStart := max(h.silent(d.judgedAt)-(d.judgedAt-m.heardAt), 0) // its neighbours were heard later
+		ofMachine := min(headStart, slowestBeat(d.Permit(h))) + d.beforePause(m)
+		usual, began = ofMachine+d.config.Permit*5/4, min(began, ofMachine)
+		if more := time.Duration(m.withheld.lately(m.heardAt) * withheldPermits * float64(d.config.Permit)); more >= least {
+			shown = usual + more
+		}
 	}
-	if more := pauseTail * h.domain.pauses.lately(h.suspectedAt); more >= d.config.Permit/wakingLooks {
-		return max(silence, min(d.beatDue(h)+d.answerTime(h)+more, cutTime))
+	if more := pauseTail * m.pauses.lately(h.suspectedAt); more >= least {
+		shown = max(shown, min(began+d.answerTime(h)+more, cutTime))
 	}
-	return silence
+	return usual, shown
 }
 
 // beforePause is for how long a silent machine may have gone on running after its last report: until the next was due.
@@ -78,4 +85,24 @@ func (d *Detector) beforePause(m *domain) time.Duration {
 		}
 	}
 	return gap + wakeTime
+}
+
+// stop is the gateway's latest long gap between two looks, which ended at some time.
+type stop struct {
+	length time.Duration
+	at     clock.Time
+}
+
+// latestStop may be one that no look has ended yet. An idle gateway looks seldom, and has not stopped for that.
+func (d *Detector) latestStop(now clock.Time) stop {
+	if gap := now - d.judgedAt; gap > d.config.Permit/4 && d.watched > 0 {
+		return stop{gap, now}
+	}
+	return d.stop
+}
+
+// stoppedWithin is for how much of some last stretch of time the gateway itself may have been stopped.
+func (d *Detector) stoppedWithin(last time.Duration, now clock.Time) time.Duration {
+	latest := d.latestStop(now)
+	return max(min(latest.length, last-(now-latest.at)), 0)
 }

@@ -132,3 +132,20 @@ func TestAVerdictComesAsTheLastPermitEnds(t *testing.T) {
 		}
 	}
 }
+
+// Real kernels' round trips are a few milliseconds over their quickest all the time, from delayed acknowledgements.
+func TestAGatewaysOwnStopIsNotTakenForAQueueInTheNetwork(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		file := zonedWorkload(6, faultPlan{Do: "power-loss", Target: "machine"})
+		stageShapes["sixteen"](file)
+		file.Seed, file.Duration, file.Faults[0].At = file.Seed+seed, 4, 3
+		r := newReplay(file, replayOptions{trace: tracer()})
+		r.gatewayHosts[0].lag = 3 * time.Millisecond
+		r.at(2.7, func() { r.stopHost(r.gatewayHosts[0], 70*time.Millisecond) })
+		took := timeToGiveUp(t, r)
+		if measured(t, "seed %d: it took %.0f ms", seed, ms(took)); took > 220*time.Millisecond {
+			t.Error("want at most 220 ms")
+		}
+	}
+}

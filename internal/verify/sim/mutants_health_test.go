@@ -146,6 +146,9 @@ var healthMutants = []policyMutant{
 	{"witnesses are asked again ahead of time", "TestAVerdictComesAsTheLastPermitEnds", []patch{
 		{"gateway/health/witnesses.go", "end-d.witnessTime(h)-permit/16", "end"},
 	}},
+	{"the gateway's own stop is no queue", "TestAGatewaysOwnStopIsNotTakenForAQueueInTheNetwork", []patch{
+		{"gateway/health/pauses.go", "-d.stoppedWithin(s.Queueing(), now)", ""},
+	}},
 	{"a record of pauses", "TestAMachineThatHasLatelyPausedGetsTimeForALongerPause", []patch{
 		{"gateway/health/strain.go", "d.notePause(h, now)", ""},
 	}},
