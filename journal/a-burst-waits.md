@@ -52,6 +52,14 @@ So a request that has been queued may be accepted behind 32 prompts like itself,
 
 With the default wait, guidellm then had no refusal: 50 answers from the sleeping engine, against 29 answers and 10 refusals just before.
 
+SmolLM2 ran on a host with a load of 40 to 120:
+
+| Prompts | Answers / refusals |
+| --- | --- |
+| 128 | 7 / 0 |
+| 256, through the proxy | 13 / 0 |
+| 256 | 695 and 878 refusals in two runs, and 845 before the change. Admitted prompts took 21 to 27 s to their first tokens |
+
 A closed loop whose prompts take over about 12 s in all is still refused, and needs a longer `--queue-time`.
 
 ## What it costs

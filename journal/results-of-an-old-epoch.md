@@ -76,9 +76,11 @@ Step 3 alone would end the bug, but would fail streams whenever all gateways res
 | --- | --- |
 | Has the positions already | A checksum. A gateway gets the tokens, and only compares them |
 | Is a stage that lacks them, and some reader has had them all | A refill |
-| Any other | Nothing. The stream fails |
+| Any other | Nothing. The stream waits, and fails after 29 s |
 
-**A link ends if a result is still on its way** (`link/results.go`). The guest's greeting says how many messages it had sent up to its last result. A peer that has delivered fewer ends the session. A stage with no lease puts no result on a link, so that is rare.
+If the directory returns in time with the old record still there, the name had no other holder. The stage then delivers all as before.
+
+**Results that are still on their way are thrown away** (`link/disowned.go`). The guest's greeting says how many messages it had sent under its old name. A reader drops the results among those, and asks for them again, which the table above answers.
 
 ### Simpler rules that lost
 
@@ -96,14 +98,15 @@ These were argued.
 - **The first heir took every seat in its folder at its start.** But gateways of one machine share a folder by default, also across clusters and models. It would have held seats whose marks it never sees, and kept those names reserved. A seat is now claimed only when a stage asks for it.
 - **A longer ask changed the seeds** of scripts that have no outage, and one missed its limit by 8 ms. The seat now travels only in an outage.
 - **The last stage withheld everything from a gateway that had started anew.** That reads its tokens again from its client's first. What counts is the first token that it lacks.
+- **The first fence ended a link** that had an old result on its way. Its owner then took the stage for lost, and a step ran twice (seed 1232 of `MODE=resumes`).
+- **Withholding was for good at first,** so an outage of 3 s failed streams.
+- **The first test of an heir's promises could not fail.** The restarted gateways knew the successor, and never met the old stage. Its mutants showed that.
 - **A wrong guess:** that gateways with no folder would lose by this. Such a gateway cannot start in an outage at all.
 
 ### What it costs, and what is left
 
 - A name comes free one synced write later. If half of a jury's disks hang, it stays reserved.
-- If most gateways stay away in an outage, a stream fails if a stage has a result that nobody has received. Most resumes that come after the stage's lease has ended are such streams, and so is one whose call outlasts the lease. They used to complete. They fail even if the directory returns, and shows that the name had no successor.
+- If most gateways stay away in an outage, a stream fails if a stage has a result that nobody has received. Most resumes that come after the stage's lease has ended are such streams, and so is one whose call outlasts the lease. They used to complete, and now do only if the directory returns within 29 s.
 - If all gateways die and only a minority returns, stages that have results serve again after up to 37 s, and not 2.
 - State is no reply, so it stays in use. A guest's copies and stored prefixes also carry outputs. A copy stops before the first that nobody has accepted.
 - The audit used to count any frame below the old length. It now leaves out the positions that the reader already had, and those that a refill has computed again.
-
-SEEDS

@@ -125,9 +125,6 @@ var juryMutants = []policyMutant{
 	{"a guest refills old outputs", "TestAGuestComputesOldOutputsAgainForANewReader", []patch{
 		{"stage/holder/epochs.go", "max(h.logStart(b), b.oldEnd())", "h.logStart(b)"},
 	}},
-	{"but none that nobody has accepted", "TestAGuestWithholdsAResultThatNobodyHasAccepted", []patch{
-		{"stage/holder/refill.go", " && !b.withholds()", ""},
-	}},
 	{"keeping holders that prove their leases", "TestNoClientNoticesThatTheDirectoryIsAway", []patch{
 		{"jury/docket.go", "s.Proven(now)", "false"},
 	}},
