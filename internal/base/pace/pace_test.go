@@ -75,6 +75,20 @@ func TestRateReachesAFreePathsSpeedAtOnceAndGoesNoFurther(t *testing.T) {
 	}
 }
 
+// The second piece of a turn always waits for the first, if only for a nanosecond.
+func TestPiecesThatGoTogetherDoNotRaiseTheRateForEver(t *testing.T) {
+	const piece = 500 << 10
+	var r pace.Rate
+	for now := start; now < start+2*time.Second; now = max(now+2*time.Millisecond, r.FreeAt(pace.Sending)) {
+		r.Spend(pace.Sending, piece, 0, now)
+		r.Spend(pace.Sending, piece, 0, now)
+		r.Observe(pace.Trip{}, now)
+	}
+	if r.BytesPerSecond() > 20e9 {
+		t.Errorf("the rate has grown to %.0f bytes a second, which a queue would take long to halve away", r.BytesPerSecond())
+	}
+}
+
 func TestWindowIsTheRateTimesTheRoundTrip(t *testing.T) {
 	const quickest, every, piece = 10 * time.Millisecond, time.Millisecond, 1 << 20
 	var w pace.Window

@@ -23,6 +23,8 @@ const (
 	// A round trip that meets no queue raises a rate that holds copies back by climb. That takes it from
 	// restingRate to 10 Gbit/s in 22 such trips. Two count in the time of one, so it cannot double unseen.
 	climb, climbsPerTrip = 1.25, 2
+	// A wait below noWait holds nothing back, since the process takes as long to come to its next piece.
+	noWait = 50 * time.Microsecond
 	// A rate that a queue has halved is near what the path carries. For fullMemory it grows only by the interval.
 	fullMemory = 500 * time.Millisecond
 	// MuchExposed is the cost of a crash from which copies go before other work.
@@ -140,5 +142,5 @@ func (r *Rate) Spend(lane Lane, bytes int, least time.Duration, now clock.Time) 
 	r.spent[lane] += bytes
 	rest := time.Duration(float64(bytes) / r.BytesPerSecond() * float64(time.Second))
 	paidAt := max(r.freeAt[lane], now-interval/4) + rest
-	r.freeAt[lane], r.holdsBack = max(paidAt, now+least), r.holdsBack || paidAt > now+least
+	r.freeAt[lane], r.holdsBack = max(paidAt, now+least), r.holdsBack || paidAt > now+least+noWait
 }
