@@ -33,8 +33,9 @@ func (j *Job) Prepare(engine model.Engine) {
 		j.forks[i].run(engine)
 	}
 	for i := range j.transfers {
-		t := &j.transfers[i]
-		t.err = guard.Call(func() error { return t.run(engine, j.stateBytes) })
+		if t := &j.transfers[i]; t.err == nil {
+			t.err = guard.Call(func() error { return t.run(engine, j.stateBytes) })
+		}
 	}
 	if j.canary != nil {
 		j.err = guard.Call(func() error { return j.canary.run(engine) })
@@ -69,7 +70,7 @@ func (h *Holder) Begin(job *Job, now clock.Time) {
 	}
 	leased := h.links.Leased(now)
 	for i, b := range slices.Backward(job.bindings) {
-		allowed := leased && b.owner != nil && b.id == job.ids[i] && (b.rebuilds() || b.owner.covers(now))
+		allowed := leased && b.owner != nil && !b.stateless && b.id == job.ids[i] && (b.rebuilds() || b.owner.covers(now))
 		if !allowed && job.err == nil {
 			h.withdrawStep(i, now)
 		}

@@ -182,6 +182,7 @@ func (h *Holder) launch(job *Job, now clock.Time) (_ *Job, tick bool) {
 		tick, h.unflushed = h.unflushed, false
 		return nil, tick
 	}
+	job.withdrawSpoilt()
 	job.phase, job.startedAt, job.stateBytes = jobRunning, now, h.config.Spec.StateBytes
 	job.Long = job.expected == 0 || job.expected > longJob
 	if job.watched { // the call may end the process

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"errors"
 	"time"
 
 	"fernhollow.example/baton/internal/sys/clock"
@@ -54,6 +55,18 @@ func (h *Holder) mayBegin(job *Job) bool {
 // mayRelease reports whether a job is held, and could now have the engine alone.
 func (h *Holder) mayRelease(job *Job) bool {
 	return job.phase == jobHeld && h.otherThan(job).phase == jobUnused
+}
+
+// errWithdrawn stands for the result of an export that was not made.
+var errWithdrawn = errors.New("its state was lost while it waited")
+
+// withdrawSpoilt is for a job that may have been held while the other one failed. Its steps are checked by Begin.
+func (j *Job) withdrawSpoilt() {
+	for i := range j.transfers {
+		if t := &j.transfers[i]; t.from != nil && (t.from.failed || t.from.stateless) {
+			t.err = errWithdrawn
+		}
+	}
 }
 
 // longestRunning returns the job that has been in the engine for longest, or nil.

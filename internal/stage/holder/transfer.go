@@ -3,6 +3,7 @@ package holder
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"fernhollow.example/baton/endpoint/link"
@@ -135,14 +136,16 @@ func (h *Holder) failState(b *binding, owes bool, failure wire.Dropped, now cloc
 
 func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 	parts := h.layoutOf(t.bytes)
-	if t.err != nil {
+	switch {
+	case errors.Is(t.err, errWithdrawn):
+	case t.err != nil:
 		b := t.binding()
 		failure := h.callFailed(t.err, 1)
 		failure.Transfer = true
 		if h.engine.failure == nil && (t.from != nil || !h.importAgain(b, now)) {
 			h.failState(b, t.from != nil, failure, now)
 		}
-	} else if t.from != nil {
+	case t.from != nil:
 		t.from.inSums.encode(parts.inSums, t.start)
 		if h.copiesLog {
 			t.from.log.CopyTo(parts.log, t.start, t.count)
