@@ -29,6 +29,10 @@ func (h *Holder) LeaveEpoch(now clock.Time) {
 		h.endRefill(b, now) // the next Tick begins it again
 	}
 	h.eachWithResults((*binding).leaveEpoch)
+	// An owner that first hears from the directory takes the holder for gone, and would run these steps again.
+	for _, o := range h.owners {
+		o.until = min(o.until, now)
+	}
 }
 
 // RegainEpoch is called if the holder has its name again, with no other holder in between.

@@ -69,7 +69,9 @@ func (h *Holder) tellOwners(m wire.Message, except *link.Session) {
 
 func (h *Holder) permit(o *owner, m *wire.Permit, now clock.Time) {
 	h.raiseTerm(o, m.Term, now)
-	o.extend(m.Until)
+	if o.link.KnowsOfLoss() { // see LeaveEpoch
+		o.extend(m.Until)
+	}
 	o.reportEvery, o.copyLag = max(m.ReportEvery, minReportEvery), m.CopyLag
 	h.reports.latestEvery = o.reportEvery
 	if m.Refusing {

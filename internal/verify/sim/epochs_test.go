@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // In all of these, nobody on the stages' side of a cut can know of their successors. The checker judges what they deliver.
@@ -167,5 +169,34 @@ func TestAResultThatIsStillOnItsWayDoesNotOutlastItsEpoch(t *testing.T) {
 		heal()
 		measured(t, "seed %d: %d streams failed", seed, countFailed(s.clients))
 		s.verdict()
+	}
+}
+
+// The owner may yet learn from the directory that the old name is gone, and would then run such steps again elsewhere.
+func TestAGuestStartsNoStepUntilItsOwnerHasHeardOfIt(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		s := withJuries(t, seed, 3, replicas(1), oneStage)
+		host, stage := s.gateway(), s.processes[0]
+		for range 6 {
+			c := s.newClient(s.upTo(time.Second), 20, 2000)
+			c.via, c.request.Resumable = host, false
+		}
+		s.runFor(1500 * time.Millisecond)
+		invitation := jury.Invitation{Incarnation: stage.lease.Epoch.Incarnation, Lease: s.lease}
+		loseDirectory(s.world, stage)
+		for _, gateway := range slices.DeleteFunc(s.liveGateways(), func(p *process) bool { return p == host }) {
+			s.block(stage, gateway)
+		}
+		s.await("the lease's last moments", func() bool { return stage.leaseEnd-stage.clock() < 50*time.Millisecond })
+		s.newClient(0, 20, 10).via = host // which gives it work to do
+		release := s.block(host, stage) // with a permit in it
+		s.await("its end", func() bool { return !stage.hasItsName() })
+		steps := s.count(record.Stepped, stage)
+		s.block(stage, host)
+		stage.turn(func(now clock.Time) { s.expect(stage.visit(invitation, now), "seed %d: it is no guest", seed) })
+		release()
+		s.runFor(time.Second)
+		s.expect(s.count(record.Stepped, stage) == steps, "measured: seed %d: it has stepped unheard", seed)
 	}
 }

@@ -122,6 +122,12 @@ var juryMutants = []policyMutant{
 	{"results on their way are thrown away", "TestAResultThatIsStillOnItsWayDoesNotOutlastItsEpoch", []patch{
 		{"jury/guests.go", "c.links.Disown()", ""},
 	}},
+	{"a guest gives up its permits", "TestAGuestStartsNoStepUntilItsOwnerHasHeardOfIt", []patch{
+		{"stage/holder/epochs.go", "o.until = min(o.until, now)", "_ = o"},
+	}},
+	{"and those on their way", "TestAGuestStartsNoStepUntilItsOwnerHasHeardOfIt", []patch{
+		{"stage/holder/owners.go", "o.link.KnowsOfLoss()", "true"},
+	}},
 	{"a guest refills old outputs", "TestAGuestComputesOldOutputsAgainForANewReader", []patch{
 		{"stage/holder/epochs.go", "max(h.logStart(b), b.oldEnd())", "h.logStart(b)"},
 	}},
