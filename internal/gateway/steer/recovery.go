@@ -2,6 +2,7 @@ package steer
 
 import (
 	"maps"
+	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -15,6 +16,9 @@ import (
 
 // A gateway is recovering while over one in recoveryShare of its streams are stopped, and over fewStopped.
 const recoveryShare, fewStopped = 20, 10
+
+// zoneRecovery is how long after a verdict on a zone the last of its streams should have gone on.
+const zoneRecovery = 600 * time.Millisecond
 
 // stopped has the streams that have had no token since they lost a stage or a gateway, with their length then.
 type stopped map[*owner.Generation]int
@@ -33,7 +37,11 @@ func (all stopped) prune(now clock.Time) {
 	})
 }
 
-func (s *Gateway) recovering() bool { return len(s.stopped) > max(s.Live()/recoveryShare, fewStopped) }
+// recovering also holds just after a verdict on a zone. This gateway may have lost only standbys there, while the
+// others' streams wait for the same survivors, and the zone's own streams have yet to resume.
+func (s *Gateway) recovering() bool {
+	return len(s.stopped) > max(s.Live()/recoveryShare, fewStopped) || s.tickedAt < s.zoneRecoversAt
+}
 
 // tendStopped is called at each look, once the verdicts have been followed.
 func (s *Gateway) tendStopped(now clock.Time) {

@@ -112,6 +112,7 @@ type Gateway struct {
 	tickedAt, tickAt clock.Time
 	surveyedAt       clock.Time
 	searchesDue      clock.Time
+	zoneRecoversAt   clock.Time // see recovering
 	rest             rest
 	revoking         bool // health advised that at the latest look
 	exposed          int

@@ -52,6 +52,9 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 			s.tellResumes(p, now)
 		}
 	}
+	if h.Revoke && !l.revoked && h.InSilentZone() {
+		s.zoneRecoversAt = now + zoneRecovery
+	}
 	if h.Revoke {
 		silent, waitedFor := h.Delay()
 		s.RevokeSilent(p, owner.Silence{Lasted: silent, Suspected: h.SuspectedAfter(), WaitedFor: string(waitedFor)})

@@ -63,3 +63,20 @@ func TestStreamsGoOnBeforeTheirStandbysAreMadeAgain(t *testing.T) {
 		t.Errorf("measured: %d positions were copied while streams waited, and %d within a second", early, all)
 	}
 }
+
+// Each gateway has too few streams to count as recovering by those that have stopped.
+func TestNoGatewayMakesStandbysAgainWhileAZonesStreamsResume(t *testing.T) {
+	file := zonedWorkload(6, faultPlan{Do: "power-loss", Target: "whole-zone"})
+	file.Cluster.Proxies, file.Cluster.Gateways, file.Cluster.Machines.GatewayMachines, file.Cluster.Work = 1, 9, 9, 600
+	file.Traffic[0].Streams, file.Traffic[0].Prompt = 90, lengths{200, 0.3, 1000}
+	r := newReplay(file, replayOptions{trace: tracer()})
+	copied := map[seconds]int{}
+	for _, at := range []seconds{5, 5.6, 6.5} {
+		r.at(at, func() { copied[at] = r.counts.copied })
+	}
+	r.run()
+	early, all := copied[5.6]-copied[5], copied[6.5]-copied[5]
+	if all < 30_000 || early > all/5 {
+		t.Errorf("measured: %d positions were copied while streams resumed, and %d in all", early, all)
+	}
+}
