@@ -23,7 +23,7 @@ type JurorConfig struct {
 }
 
 func (n *Node) openCourt() {
-	config := jury.Config{Apply: func(changes []directory.Change, now clock.Time) { n.apply(changes, now) }}
+	config := jury.Config{Apply: func(changes []directory.Change, now clock.Time) { n.apply(changes, now) }, Stage: n.config.Stage}
 	juror := n.config.Juror
 	clerk, hasJuries := n.config.Directory.(directory.Clerk)
 	if juror == nil || !hasJuries {
@@ -33,17 +33,30 @@ func (n *Node) openCourt() {
 	}
 	config.Juror, config.Address = directory.Juror{ID: n.random.Uint64() | 1, Host: juror.Host, Zone: juror.Zone}, n.address
 	config.Acknowledge = func(all []directory.Acknowledgement) {
-		go n.tellDirectory(func() error { return clerk.Acknowledge(n.ctx, all) })
+		go n.tellDirectory(func() error { return n.seats.noteAcknowledged(all) }, func() error { return clerk.Acknowledge(n.ctx, all) })
 	}
 	config.Report = func(report directory.Report) {
-		go n.tellDirectory(func() error { return clerk.Report(n.ctx, report) })
+		go n.tellDirectory(func() error { return n.seats.noteReported(&report) }, func() error { return clerk.Report(n.ctx, report) })
 	}
+	config.Claim = func(id uint64) { go n.inherit(id) }
 	n.court = jury.New(config)
 }
 
-func (n *Node) tellDirectory(call func() error) {
-	for err := call(); err != nil && n.sleep(n.ctx, reclaimEvery); err = call() {
-		n.config.Logger.Warn("trying again to answer the directory as a juror", "error", err)
+func (n *Node) inherit(id uint64) {
+	if seat, ok := n.seats.inherit(id); ok {
+		n.Do(func(now clock.Time) { n.court.Inherit(seat, now) })
+	}
+}
+
+// tellDirectory takes each step until it succeeds.
+func (n *Node) tellDirectory(steps ...func() error) {
+	for _, step := range steps {
+		for err := step(); err != nil; err = step() {
+			if !n.sleep(n.ctx, reclaimEvery) {
+				return
+			}
+			n.config.Logger.Warn("trying again to answer the directory as a juror", "error", err)
+		}
 	}
 }
 
@@ -61,7 +74,9 @@ func (n *Node) followExits() {
 		return
 	}
 	defer lock.Close()
+	defer n.seats.close()
 	lease := n.config.Directory.(directory.Clerk).LeaseLength()
+	n.seats.open(lock, n.court.Juror().ID, lease)
 	for first := true; first || n.sleep(n.ctx, exitsEvery); first = false {
 		if n.home != nil {
 			_ = lock.Note(n.home.Note()) // the next round tries again
