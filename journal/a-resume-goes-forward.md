@@ -27,11 +27,31 @@ A design review had called these *records*. That word already names the audit's.
 | Send the client the missing tokens | At once only if the gateway wrote the transcript, and none of its machines has been convicted. Otherwise they pass every stage first, all in one pass | A stage does not know which machines the stages before it have moved to. With that check removed, `TestAResumeGetsNoTokenOfAConvictedMachine` gets a wrong token |
 | The record has the notes | Only the last stage of an exact model has them | Sending them to every stage would multiply them. If that stage is lost, its heir gives them again as it rebuilds |
 | Stages never rewind | A cursor still goes back, and comes forward in one pass | That pass is the check above. It also keeps a taken-over stage from stepping before the search has ended, and keeps every cursor within the history, which repairs rely on |
-| The fallback can go | It stays, and is counted | If the gateway and the first and last stages are lost together, no survivor knows the tokens. A middle stage still has results, and may not compute them again |
+| The fallback can go | It stays, and is counted. It has [no code of its own](#what-is-left-and-why) | If the gateway and the first and last stages are lost together, no survivor knows the tokens. A middle stage still has results, and may not compute them again |
 | Delete `deposits.go` | It stays | It is the stage's half of custody |
 | Delete `heirs.go` | It stays | It serves the one step in flight on a holder that was given up and has come back, with or without a resume. No token stands for that step |
 
 Ending the fallback would take each position's token on every hop and in every copy. That was not built: it costs every step, and the case needs three losses at once.
+
+## What is left, and why
+
+All that is left keeps a result for which no token is known. Each part was taken out in turn, to see whether it could be deleted.
+
+| Part | The result that it keeps | What fails without it |
+| --- | --- | --- |
+| `deposits.go`, `owner/custody.go` | Any, at a stage that leaves with no peer | `TestResultsOutliveTheOnlyReplica` and `TestAResumeTakesDepositedResultsAlong`, as the mutants of their two ways back to a stage show |
+| `heirs.go`: `inheritResults` | That of a holder which was given up, and comes back as the heir | Steps run twice in 22 cases of `TestTheHeirOfAResumeRedoesNoStep`, and 15 of `TestAnHeirTakesNoResultsOfAnotherHistory` |
+| `heirs.go`: `keptForReturn` | The same, if the stream comes back by a preemption | `TestAPreemptedResumeReturnsToTheResultThatItsHolderKept` |
+| `Generation.Replays` | None. It puts off adopting a standby that is a step ahead | `TestAResumeThatSeeksOneStageKeepsAllItsStandbys` |
+
+`keptForReturn` first seemed dead, since its test passed without it. But the test's stream now came to rest, and left no result. So had [several others](policy-mutants-leave-ci.md#the-first-whole-run).
+
+`Replays` looked like the last code that only the fallback used, and a zone's loss in the simulator ran the same without it. It was deleted in 85fec1c7, and put back in c3c5a437: the ordinary step in flight needs it too.
+
+So the fallback is only what a stage does with every result that it has kept: it compares the input when that comes again, and releases the output. If no survivor knows the tokens, the inputs come one pass each. That happened in 8 of 40,420 fresh seeds, for one token each. There are two ways to end it, and neither deletes a line:
+
+- A middle stage drops its results. Its steps then run twice, which `TestAMiddleStageThatAloneSurvivesRedoesNoStep` forbids.
+- Every stage knows the tokens. That is 4 more bytes a position on each hop, in each copy and in memory, beside the checksums of the activations. Sending only each step's own token is not enough, since an heir would lack those from before it took over.
 
 ## Bringing a prompt to rest
 

@@ -10,11 +10,26 @@
 
 **The cost** is that a test can stop guarding its policy, and nobody sees that until `make mutants OF=policy` is run. It must pass before a release.
 
-**It does not pass now.** The 283 were run once, after the redesigns of verdicts and of checks. The one above was mended with more seeds. These six survived, and have not been traced. Each needs a sharper test, or else shows a rule that can now be deleted. The 78 were not run.
+## The first whole run
 
-- a wrong writer's pages are erased
-- stalls
-- tokens repay a rebuild
-- more dials for a lossy machine
-- an inquiry that outlasts its suspect's exit
-- a witness that does not
+All 388 were run on 7200ea92, which took 55 minutes on about three cores. 31 survived, and only six of those had been known.
+
+| Why it survived | Mutants | What was done |
+| --- | --- | --- |
+| A hang-up now brings its stream to rest, so the test left no result in flight | A return takes kept results over; a suspect's last call counts; deposits go with a resume; the request of results that were handed on; a search waits for the verdict; a verdict needs fresh witnesses | Those tests cut the stream with no rest. So does every test that used `hangUpInAStep` |
+| A transcript hid the loss | An empty heir loses a search; a wide search after another deal; results wait for a frozen front | The first two check the step in flight or the state. The third patches the transcript's time |
+| Chosen seeds had moved | A preempted heir keeps its standby; a wait outlasts a preemption; a resume finds a victim's state; a resume behind a victim learns its names; spoilt stages use no stored state | Each has a script that forces its case. The third only saves a resume one or two launches |
+| Another rule now covers the test's case | A wrong writer's pages are erased; tokens repay a rebuild; a dissenter repeats old pages; repairs first; an inquiry that outlasts its suspect's exit; empty cells lend nothing | Each has a case that only its own rule covers |
+| The limit was loose | Flight | 1,000 ms in place of 1,200. It measures 727, and 1,151 without the rule |
+| The test failed, but printed no figure, which the runner demands | A silent zone is judged whole; streams before copies; level standbys | They print one |
+| The patch changed nothing, or the test was the wrong one | A witness that does not; lost packets | Another patch, and another test |
+| The next copy makes the same comparison | Comparison of an adopted standby | The mutant was removed. The check is shared with a mutant of safety |
+| It was caught again after later changes | More dials for a lossy machine | Nothing |
+
+These three still survive:
+
+- **A guest outlasts its old record.** Without the rule, one run in nine had a needless failover. No script has forced that yet.
+- **Stalls.** A verdict's wait for a poll. No pause of a stage or a machine needs it, since witnesses take as long. It is also what most verdicts wait for last, so deleting it may make them quicker. That was not measured.
+- **A mean of withheld CPU.** In 16 runs, with 40% to 60% withheld, the machine was left or kept much as without that verdict. The mean itself also lengthens the pause that a machine is allowed.
+
+**The safety mutant "one export"** had needed two patches. Neither safeguard is redundant: one bounds the memory of exports, and the other is the pacing of a thin link, which only happens to skip what was sent. The simulator now reports a second export itself, so the mutant removes the first alone.
