@@ -203,10 +203,12 @@ func TestResumeFindsMovedStateThoughGatewaysDisagreeOnCells(t *testing.T) {
 			c.hangUp(time.Second)
 			s.runFor(800 * time.Millisecond)
 			// The newcomer runs the resume itself, as when the state seems to be in its own cell.
-			request := c.request
+			request, since := c.request, len(s.record)
 			c.stream = &stream{client: c, ticket: ticket{gateway: newcomer}}
 			c.stream.sink, request.Resumed = c.stream, true
 			newcomer.turn(func(now clock.Time) { c.stream.Answered(c.stream.StartHere(&request, now)) })
+			s.awaitTokens(c, 30)
+			s.expect(!s.computesFromTheStart(since), "its state was not found")
 			redone := s.finish().RedoneSteps
 			s.expect(redone <= 1, "%d steps were redone after one kill", redone)
 		})

@@ -139,7 +139,7 @@ func TestStagesThatAllComeBackAtOnceAreNotListedByEveryGateway(t *testing.T) {
 	for i := range 24 {
 		s.join(i)
 	}
-	most := s.mostListed(time.Second)
+	most := s.mostListed(6 * time.Second)
 	s.expect(most <= 12, "measured: a gateway listed %d stages", most)
 }
 
@@ -312,4 +312,25 @@ func TestResumesAfterARestartOfEverythingDoNotLandOnTheFirstStages(t *testing.T)
 	}
 	s.verdict()
 	s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "a stream has failed")
+}
+
+// Every gateway borrows the first process of that stage to come back, and must not list the cells on the way to it.
+func TestAStageThatComesBackEverywhereIsNotListedByEveryGateway(t *testing.T) {
+	s := eightCells(t)
+	for i := range 16 {
+		s.startGateway(i)
+	}
+	s.runFor(2 * cells.SettleTime)
+	lost := s.stagesWhere(func(p *process) bool { return p.info.Stage == 1 })
+	for _, p := range lost {
+		p.die(false)
+	}
+	s.runFor(4 * time.Second)
+	s.restart(lost[7])
+	s.runFor(500 * time.Millisecond)
+	for _, p := range slices.Delete(lost, 7, 8) {
+		s.restart(p)
+	}
+	most := s.mostListed(time.Second)
+	s.expect(most < 24, "measured: a gateway listed %d stages", most)
 }

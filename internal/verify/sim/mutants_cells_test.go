@@ -19,7 +19,7 @@ var cellsMutants = []policyMutant{
 	{"a cursor names its owner's cell", "TestResumesAfterARestartOfEverythingDialNoOtherCell", []patch{
 		{"gateway/cells/layout.go", "case inCursor.Cell <= 0:", "case true:"},
 	}},
-	{"empty cells lend nothing", "TestStagesThatAllComeBackAtOnceAreNotListedByEveryGateway", []patch{
+	{"empty cells lend nothing", "TestAStageThatComesBackEverywhereIsNotListedByEveryGateway", []patch{
 		{"gateway/steer/scope.go", "% c.Count(); c.Has(cell, stage) {", "% c.Count(); true {"},
 	}},
 	{"a fleet forms first", "TestGatewaysThatComeBeforeTheirStagesDialLittleMoreThanACell", []patch{

@@ -5,7 +5,7 @@ var healthMutants = []policyMutant{
 		{"../endpoint/link/witness.go", "case f.reached:", "case false:"},
 	}},
 	{"a witness that does not", "TestLosingAThirdOfTheMachinesCostsWhatLosingOneDoes", []patch{
-		{"gateway/health/waits.go", "wait != forNothing && min(", "min("},
+		{"gateway/health/waits.go", "found == link.Unanswered || justBack:", "justBack || true:"},
 	}},
 	{"time for the handshakes after a reset", "TestResetsCostNoFailover", []patch{
 		{"gateway/health/witnesses.go", "reset := ", "reset := false && "},
@@ -116,7 +116,7 @@ var healthMutants = []policyMutant{
 	{"strain from lost packets", "TestPermitsGrowWhileMostMachinesLosePackets", []patch{
 		{"gateway/health/strain.go", "if m.loss.heavy(now) {", "if false {"},
 	}},
-	{"lost packets", "TestLossyNetworkCausesNoFailover", []patch{
+	{"lost packets", "TestPermitsGrowWhileMostMachinesLosePackets", []patch{
 		{"gateway/health/loss.go", "add(frames, lost, now)", "add(frames, lost && false, now)"},
 	}},
 	{"detours", "TestAStageThatReachesNoOtherDeliversByItsGateway", []patch{
