@@ -172,6 +172,11 @@ type Detour struct{ Pair }
 
 func (*Detour) kind() uint8 { return kindDetour }
 
+// Rewind tells a log's holder that its positions from one on were thrown away, since it had lost their epoch.
+type Rewind struct{ Data }
+
+func (*Rewind) kind() uint8 { return kindRewind }
+
 // Copy carries positions to a standby. Its payload is their state, then [LogBytes] for each, then
 // four bytes for each: the checksum of the stage's input up to and including that position.
 // From the last stage there may follow a list of the notes of its last positions.
@@ -252,6 +257,8 @@ type Remnant struct {
 	Deposit             bool    // it goes by way of an owner, since there is no heir yet
 	InNotes             NoteLog // see KeepsNotes
 	Makers              Makers  // as in [Copy]
+	// Old outputs are from before their holder became a guest, so nobody may deliver them. A reader has had OldAccepted.
+	Old, OldAccepted int
 }
 
 func (*Remnant) kind() uint8 { return kindRemnant }
@@ -270,9 +277,13 @@ func (m *Remnant) fields(c *codec.Codec) {
 	c.Duration(&m.At)
 	c.Count(&m.TokensFrom)
 	c.Count(&m.NoteBytes)
-	c.Flags(&m.Cut, &m.Replaced, &m.Deposit, &m.AtRest)
+	hasOld := m.Old > 0
+	c.Flags(&m.Cut, &m.Replaced, &m.Deposit, &m.AtRest, &hasOld)
 	m.Makers.fields(c)
-	m.InNotes.fields(c)
+	if m.InNotes.fields(c); hasOld {
+		c.Count(&m.Old)
+		c.Count(&m.OldAccepted)
+	}
 }
 
 const (
@@ -281,6 +292,13 @@ const (
 	// RemnantOverhead is what each takes beside its size.
 	RemnantOverhead = 256
 )
+
+// Disown marks all its results as old, if the sender has lost the epoch under which it sent them.
+func (m *Remnant) Disown(from *link.Session) {
+	if from.Disowned() {
+		m.Old, m.OldAccepted = m.Length, m.First
+	}
+}
 
 // Left is how long the results are still to be kept, since the message may have been long on its way.
 func (m *Remnant) Left(from *link.Session, now clock.Time) time.Duration {
