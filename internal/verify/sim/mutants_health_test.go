@@ -5,7 +5,7 @@ var healthMutants = []policyMutant{
 		{"../endpoint/link/witness.go", "case f.reached:", "case false:"},
 	}},
 	{"a witness that does not", "TestLosingAThirdOfTheMachinesCostsWhatLosingOneDoes", []patch{
-		{"gateway/health/waits.go", "found == link.Unanswered || justBack:", "justBack || true:"},
+		{"gateway/health/witnesses.go", "found == link.Unanswered || justBack:", "justBack || true:"},
 	}},
 	{"time for the handshakes after a reset", "TestResetsCostNoFailover", []patch{
 		{"gateway/health/witnesses.go", "reset := ", "reset := false && "},
