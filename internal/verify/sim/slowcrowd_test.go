@@ -30,3 +30,25 @@ func TestACrowdOfStreamsLeavesAStarvedMachineWithoutWaitingForItsCopies(t *testi
 		t.Errorf("the mean of the worst waits is %v, want at most 750 ms", mean)
 	}
 }
+
+// A slow holder's answers are often late, and each false alarm has its standbys loaded with whatever they have.
+func TestNoStreamStopsToWaitForASlowHoldersExports(t *testing.T) {
+	t.Parallel()
+	s := costly(t, oneStage, standbys, func(s *setup) { s.cost, s.keepTurns, s.device.exportPace = 200*time.Microsecond, 0, time.Millisecond })
+	s.request(200, 2000) // so that the peer has a speed to compare
+	c := s.request(3000, 2000)
+	s.awaitTokens(c, 2)
+	slow := s.at(c, 0)
+	s.freezeFor(slow, betweenTurns, s.permit)
+	s.await("a loaded standby", func() bool { return c.stream.generation.Spare(0).Loaded() })
+	s.expect(c.stream.generation.Spare(0).Has() < 1500, "the standby has most of the state already")
+	s.runFor(s.permit)
+	s.starve(slow)
+	var longest time.Duration
+	s.await("a token from the peer", func() bool {
+		longest = max(longest, s.now-c.tokenAt)
+		return s.at(c, 0) != slow && !c.stream.generation.Current(0).Unproven()
+	})
+	measured(t, "the longest wait was %v", longest)
+	s.expect(longest < 400*time.Millisecond, "the stream waited for its copy")
+}
