@@ -66,6 +66,7 @@ All entries follow, by subject.
 - [A silent machine is one fact](silence-is-one-fact.md)
 - [A whole zone's loss: streams before copies](streams-before-copies.md)
 - [Work on a slow machine](slow-heirs.md)
+- [Leaving a slow machine](leaving-a-slow-machine.md)
 - [Telling a frozen engine from a slow one](frozen-engines.md)
 
 ## Copies, memory and admission

@@ -66,6 +66,9 @@ var copiesMutants = []policyMutant{
 	{"order of copies", "TestLongestRebuildIsCopiedFirst", []patch{
 		{"stage/schedule/transfers.go", "uint8(bits.Len32(uint32(v.Behind)))", "0"},
 	}},
+	{"no wait for a slow holder's exports", "TestNoStreamStopsToWaitForASlowHoldersExports", []patch{
+		{"gateway/steer/reconcile.go", "s.awaitHeir(p)", "s.drain(p)"},
+	}},
 	{"homecoming", "TestBentRoutesComeHomeOnABusyFleet", []patch{
 		{"gateway/steer/moves.go", "!s.shouldGoHome(p, home)", "true"},
 	}},
