@@ -23,6 +23,8 @@ const (
 	lossLag = time.Second
 	// A move takes about moveTime, and resumeTime more for each resume that is ahead of it at its new gateway.
 	moveTime, resumeTime = 100 * time.Millisecond, time.Millisecond
+	// A token meets its gateway's lag up to lagWaits times.
+	lagWaits = 4
 	// paceMemory is about how many tokens a stream's usual wait goes by.
 	paceMemory = 32
 )
@@ -135,10 +137,12 @@ func (w *watch) shed(g *gateway) {
 	if !g.lags() {
 		return
 	}
+	// Moves load the stages, whose waits must not then cause more moves.
+	explained := lagWaits * g.recentLag
 	for c := range g.connections {
 		cost := moveTime + w.lineTime(g.moving.Load())/time.Duration(g.betterPeers)
 		reading := c.waits.Load()%2 == 1 // or else it would not go on
-		if c.gain() >= cost && reading && c.ctx.Err() == nil {
+		if min(c.gain(), explained) >= cost && reading && c.ctx.Err() == nil {
 			c.shed = true
 			g.moving.Add(1)
 			c.hangUp(errLagging)

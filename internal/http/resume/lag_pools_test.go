@@ -48,6 +48,20 @@ func TestAllPoolsTogetherMoveAsManyAtOnceAsTheLagIsWorth(t *testing.T) {
 	}
 }
 
+func TestStreamsThatWaitForMoreThanTheLagExplainsLeaveNoFaster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := newFake(), newFake()
+		b.answersAfter = 2 * time.Second
+		manyPools(t, 1, 200, a, b)
+		b.with(func() { b.beat.Live = 0 })
+		a.lag(30 * ms)
+		a.hold(false, 2*time.Second)
+		if time.Sleep(b.answersAfter); b.postCount() == 0 || b.postCount() > 21 {
+			t.Errorf("%d streams moved at once, want about 20", b.postCount())
+		}
+	})
+}
+
 func TestACrowdOfResumesUsesAGatewayThatIsFull(t *testing.T) {
 	for each, want := range map[int][2]int{20: {120, 200}, 1: {0, 0}} {
 		synctest.Test(t, func(t *testing.T) {
