@@ -39,6 +39,7 @@ All entries follow, by subject.
 - [Logs that outweigh the state](large-logs.md)
 - [Ending a drain whose time is up](flushing-halts.md)
 - [A resume goes forward](a-resume-goes-forward.md)
+- [A binding's named states, and the fresh seeds after them](a-bindings-states.md)
 - [Several tokens in a pass](several-tokens-a-pass.md)
 - [Keeping an inexact model's notes at the first stage](notes-at-the-first-stage.md)
 - [Evidence of an exit, and handshakes that cannot be relayed](evidence-of-exit.md)

@@ -61,7 +61,7 @@ func (h *Holder) callFailed(err error, bindings int) wire.Dropped {
 		h.engine.fail(err)
 	}
 	if h.engine.failure == nil {
-		// One would seldom catch an engine that fails now and then.
+		// One canary would seldom catch an engine that fails only now and then.
 		const most = 32
 		h.engine.canaries, h.engine.canariesTook = most, 0
 	}

@@ -255,7 +255,8 @@ func (h *Holder) finishSteps(job *Job, now clock.Time) {
 	}
 }
 
-// failStep keeps the results of a prompt's earlier calls. A token's step shows that all before it have been used.
+// failStep ends a binding whose call has failed. In a prompt, it first delivers the outputs of its earlier calls.
+// After the prompt there are none, since its input was a token made from them.
 func (h *Holder) failStep(b *binding, step *model.Step, failure wire.Dropped, now clock.Time) {
 	b.stepping = false
 	owes := b.owner != nil && b.refills == nil && step.Position < b.known && step.Position > b.inherited
@@ -297,8 +298,8 @@ func (h *Holder) appendOutputs(b *binding, outputs []byte) {
 	}
 }
 
-// tellAdvanced does so often where nothing else shows how far a binding has got: in a rebuild, or behind its reader.
-// After a loss, an heir's work on what was left untold would pass for progress.
+// tellAdvanced tells the owner how long the log is. It does so more often in a rebuild, or behind its reader, where no
+// token shows that. If the holder were then lost, the owner would take its heir's repeat of untold positions for progress.
 func (h *Holder) tellAdvanced(b *binding, now clock.Time) {
 	untold := h.costs.Bulk * time.Duration(b.log.Len()-max(b.service.told, b.loadTo))
 	unseen := b.resume > 0 || b.service.read > b.log.Len()

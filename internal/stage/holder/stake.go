@@ -6,8 +6,8 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// MayStartAnew reports whether no work is left that was running when the lease ended, and could go on after a renewal.
-// That of a gateway which came later has not run here, and waits for the holder to become a guest.
+// MayStartAnew reports whether the holder would lose no work by becoming a new instance, now that its lease has ended.
+// Only work from before then counts. A gateway that came later has run nothing here, and waits for the holder to become a guest.
 func (h *Holder) MayStartAnew(now clock.Time) bool {
 	leaseEnd := now + h.links.LeaseLeft(now)
 	return !slices.ContainsFunc(h.owners, func(o *owner) bool { return o.live > 0 && o.boundAt < leaseEnd })
