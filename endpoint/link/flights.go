@@ -14,6 +14,9 @@ import (
 // Such data goes in flights: a small window of two frames or more, and then nothing until all are acknowledged.
 // A thin cable spreads those frames out. A long path or a busy reader only delays them together, and gets a larger window.
 // So does a thin cable if the kernel sends the flight as one packet, so the window also keeps the wait in queues short.
+//
+// A pause of one reader, or a few lost packets, can make a fast cable seem thin. Small flights carry only some tens of MB/s,
+// and a rebuild with large activations would wait for seconds. So the window grows again on a path that proves fast.
 
 const (
 	// A flight has firstFlight bytes on a new session, and at least leastFlight.
@@ -143,6 +146,8 @@ func (s *Session) noteLanded(at, now clock.Time) {
 	case waited >= 2*flightWait:
 		f.window = max(window/2, leastFlight)
 	case waited < flightWait && slow(window, now-f.sentAt): // perhaps only the window made it slow
+		f.window = min(2*window, BulkWindow)
+	case waited < flightWait && f.carried >= BulkWindow: // only the memory of a thin cable keeps it in flights
 		f.window = min(2*window, BulkWindow)
 	}
 }

@@ -8,10 +8,26 @@ import (
 // sendBulk has a new session send 8 MiB as fast as it may. Each round of frames reaches the reader after a delay,
 // and each byte takes perByte more. It returns how long that took, and the most that was sent at once after the first rounds.
 func sendBulk(delay, perByte time.Duration) (took time.Duration, most int) {
+	return newBulkPath().send(8<<20, delay, perByte)
+}
+
+// bulkPath is a session with both of its sides.
+type bulkPath struct {
+	a, b    *side
+	session *Session
+	now     time.Duration
+}
+
+func newBulkPath() *bulkPath {
 	a, b := newSide("a", 1), newSide("b", 2)
-	session, now := a.Dial(b.self, false, began), began
-	exchange(a, b, now, nil)
-	for left, round := 8<<20, 0; left > 0; round++ {
+	session := a.Dial(b.self, false, began)
+	exchange(a, b, began, nil)
+	return &bulkPath{a, b, session, began}
+}
+
+func (p *bulkPath) send(bytes int, delay, perByte time.Duration) (took time.Duration, most int) {
+	a, b, session, now := p.a, p.b, p.session, p.now
+	for left, round := bytes, 0; left > 0; round++ {
 		a.Renew(now+time.Minute, now)
 		queued := 0
 		for room := session.Room(); room > 0 && left > 0; room = session.Room() {
@@ -33,7 +49,26 @@ func sendBulk(delay, perByte time.Duration) (took time.Duration, most int) {
 		a.unsent = nil
 		exchange(a, b, now, nil)
 	}
-	return now - began, most
+	took, p.now = now-p.now, now
+	return took, most
+}
+
+// A reader whose host withholds its cores for a moment looks just like a thin cable.
+func TestAFastPathThatSeemedThinIsSoonFastAgain(t *testing.T) {
+	for _, delay := range []time.Duration{time.Millisecond, 5 * time.Millisecond} {
+		p := newBulkPath()
+		p.send(200<<10, delay, 2*time.Microsecond)
+		if p.session.table.cable.thinUntil < p.now {
+			t.Fatal("the cable does not seem thin")
+		}
+		if took, _ := p.send(64<<20, delay, time.Nanosecond); took > time.Second {
+			t.Errorf("behind a delay of %v, 64 MiB took %v", delay, took)
+		}
+		p.send(2<<20, delay, 2*time.Microsecond)
+		if _, most := p.send(1<<20, delay, 2*time.Microsecond); most > firstFlight {
+			t.Errorf("once the cable was thin after all, it got %d bytes at once", most)
+		}
+	}
 }
 
 func TestBulkDataGoesInSmallFlightsOnlyOnAThinCable(t *testing.T) {
