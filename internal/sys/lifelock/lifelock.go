@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -20,10 +21,14 @@ const maxKept = 256
 // fileName has the time of the start, so that files sort by it, and the id.
 const fileName = "%016x-%016x.lock"
 
-// Lock is one process's file.
+// Lock is one process's file. It is safe for concurrent use.
 type Lock struct {
-	file   *os.File
-	folder string
+	file         *os.File
+	folder, path string
+
+	mu        sync.Mutex
+	ended     map[uint64]sighting
+	inherited map[uint64]*os.File // the locks that it holds for their seats
 }
 
 // Take locks a new file. Each host has a folder of its own, since a lock on another machine's file, or on a copy, proves nothing.
@@ -36,26 +41,35 @@ func Take(folder, host string, id uint64) (*Lock, error) {
 	if err != nil {
 		return nil, err
 	}
+	path := filepath.Join(folder, fmt.Sprintf(fileName, time.Now().UnixNano(), id))
 	if err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
-		err = os.Rename(file.Name(), filepath.Join(folder, fmt.Sprintf(fileName, time.Now().UnixNano(), id)))
+		err = os.Rename(file.Name(), path)
 	}
 	if err = cmp.Or(err, file.Sync()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &Lock{file, folder}, nil
+	return &Lock{file: file, folder: folder, path: path, ended: map[uint64]sighting{}, inherited: map[uint64]*os.File{}}, nil
 }
 
-// Exited returns the ids of the processes that have had a lock in this folder, and have ended.
+// Exited returns the ids of the processes that have had a lock in this folder, and have ended. It leaves out those
+// whose seats other processes have.
 func (l *Lock) Exited() (ids []uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	files, _ := os.ReadDir(l.folder) // what cannot be read proves nothing
 	for _, file := range slices.Backward(files) {
 		var began, id uint64
 		path := filepath.Join(l.folder, file.Name())
 		switch _, err := fmt.Sscanf(file.Name(), fileName, &began, &id); {
+		case l.inherited[id] != nil && err == nil:
+			ids = append(ids, id)
 		case err != nil || !isUnlocked(path):
 		case len(ids) < maxKept:
 			ids = append(ids, id)
+			l.sight(id, path)
 		default:
+			delete(l.ended, id)
+			_ = os.Remove(seatPath(path))
 			_ = os.Remove(path) // another process may have been quicker
 		}
 	}
@@ -72,6 +86,9 @@ func (l *Lock) Note(text string) error {
 func (l *Lock) Notes() (notes []string) {
 	files, _ := os.ReadDir(l.folder) // what cannot be read tells nothing
 	for _, file := range files {
+		if filepath.Ext(file.Name()) != ".lock" {
+			continue
+		}
 		if text, _ := os.ReadFile(filepath.Join(l.folder, file.Name())); len(text) > 0 {
 			notes = append(notes, string(text))
 		}
@@ -79,14 +96,28 @@ func (l *Lock) Notes() (notes []string) {
 	return notes
 }
 
-func isUnlocked(path string) bool {
+func tryLock(path string, how int) (*os.File, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return false
+		return nil, err
 	}
-	defer file.Close()
-	return syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) == nil
+	if err := syscall.Flock(int(file.Fd()), how|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func isUnlocked(path string) bool {
+	file, err := tryLock(path, syscall.LOCK_SH)
+	return err == nil && file.Close() == nil
 }
 
 // Close counts as the process's end.
-func (l *Lock) Close() { _ = l.file.Close() }
+func (l *Lock) Close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, file := range l.inherited {
+		_ = file.Close() // nothing was written
+	}
+	_ = l.file.Close() // a note is only a hint
+}
