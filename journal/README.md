@@ -39,6 +39,7 @@ All entries follow, by subject.
 - [Logs that outweigh the state](large-logs.md)
 - [Ending a drain whose time is up](flushing-halts.md)
 - [A resume goes forward](a-resume-goes-forward.md)
+- [A binding's named states, and the fresh seeds after them](a-bindings-states.md)
 - [Several tokens in a pass](several-tokens-a-pass.md)
 - [Keeping an inexact model's notes at the first stage](notes-at-the-first-stage.md)
 - [Evidence of an exit, and handshakes that cannot be relayed](evidence-of-exit.md)
@@ -66,6 +67,7 @@ All entries follow, by subject.
 - [A silent machine is one fact](silence-is-one-fact.md)
 - [A whole zone's loss: streams before copies](streams-before-copies.md)
 - [Work on a slow machine](slow-heirs.md)
+- [Leaving a slow machine](leaving-a-slow-machine.md)
 - [Telling a frozen engine from a slow one](frozen-engines.md)
 
 ## Copies, memory and admission
