@@ -63,7 +63,12 @@ type epochs struct{ regained atomic.Int32 }
 
 func (*epochs) KeepsResults() bool    { return false }
 func (*epochs) LeaveEpoch(clock.Time) {}
-func (e *epochs) RegainEpoch()        { e.regained.Add(1) }
+
+func (e *epochs) SettleEpoch(regained bool) {
+	if regained {
+		e.regained.Add(1)
+	}
+}
 
 func TestAStageKeepsItsEpochIfMembersRestartBeforeTheFirstGateway(t *testing.T) {
 	t.Parallel()

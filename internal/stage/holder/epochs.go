@@ -12,14 +12,15 @@ import (
 //
 // Most streams do not notice, since their readers have had every such result. A later reader that lacks some gets
 // them from a refill. A result that nobody has accepted can be neither sent nor computed again, so its stream waits.
-// It goes on if the directory returns in time, and shows that the name had no other holder.
+// The directory decides. If the name had no other holder, the result is delivered. Otherwise it is lost, like that of
+// any stage which has lost its name, and its step runs again.
 
 // oldResults are a binding's outputs from before the holder became a guest.
 type oldResults struct {
 	end int
 	// accepted is how many of them some reader is known to have had.
 	accepted int
-	// forGood means that some are from an earlier name or another holder, of which the directory will say nothing.
+	// forGood means that some can never be sent: their name was freed, or the directory will say nothing of it.
 	forGood bool
 }
 
@@ -35,15 +36,27 @@ func (h *Holder) LeaveEpoch(now clock.Time) {
 	}
 }
 
-// RegainEpoch is called if the holder has its name again, with no other holder in between.
-func (h *Holder) RegainEpoch() {
+// SettleEpoch is called when the directory grants the holder a name. Regained means the old one, with no other holder in between.
+func (h *Holder) SettleEpoch(regained bool) {
 	h.eachWithResults(func(b *binding) {
-		if b.old != nil && !b.old.forGood {
-			if b.old = nil; b.owner != nil {
-				h.pump(b)
-			}
+		switch {
+		case b.old == nil:
+			return
+		case regained && !b.old.forGood:
+			b.old = nil
+		default:
+			b.old.forGood = true
+		}
+		if b.owner != nil {
+			h.pump(b)
 		}
 	})
+}
+
+// hasLostResult reports whether a reader waits for an old result that it can never get from this binding.
+func (h *Holder) hasLostResult(b *binding) bool {
+	waits := func(f *feed) bool { return !f.copying && h.lacksOld(b, f) }
+	return b.old != nil && b.old.forGood && b.owner != nil && slices.ContainsFunc(b.feeds, waits) && b.withholds()
 }
 
 func (h *Holder) eachWithResults(visit func(*binding)) {

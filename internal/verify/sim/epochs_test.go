@@ -190,7 +190,7 @@ func TestAGuestStartsNoStepUntilItsOwnerHasHeardOfIt(t *testing.T) {
 		}
 		s.await("the lease's last moments", func() bool { return stage.leaseEnd-stage.clock() < 50*time.Millisecond })
 		s.newClient(0, 20, 10).via = host // which gives it work to do
-		release := s.block(host, stage) // with a permit in it
+		release := s.block(host, stage)   // with a permit in it
 		s.await("its end", func() bool { return !stage.hasItsName() })
 		steps := s.count(record.Stepped, stage)
 		s.block(stage, host)
@@ -198,5 +198,38 @@ func TestAGuestStartsNoStepUntilItsOwnerHasHeardOfIt(t *testing.T) {
 		release()
 		s.runFor(time.Second)
 		s.expect(s.count(record.Stepped, stage) == steps, "measured: seed %d: it has stepped unheard", seed)
+	}
+}
+
+func TestAStreamGoesOnOnceAGuestKnowsThatItsOldResultIsLost(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		s := withJuries(t, seed, 3, replicas(1))
+		c := s.resumable(300)
+		s.runFor(time.Second + s.upTo(100*time.Millisecond))
+		lost, stages := c.stream.gateway, s.stagesWhere(func(*process) bool { return true })
+		c.hangUp(time.Hour)
+		s.crash(lost, betweenTurns, false, false)
+		c.via = s.liveGateways()[0]
+		s.restart(lost)
+		began, heal := s.now, s.partFrom(append(stages, c.via)...)
+		if seed%2 == 1 {
+			for _, stage := range stages {
+				s.rival(stage)
+			}
+		}
+		s.await("guests whose names were freed", func() bool {
+			return c.via.guest != nil && c.via.admits() && !slices.ContainsFunc(stages, func(p *process) bool {
+				named := s.directory.leases[p.name]
+				return p.guest == nil || named != nil && named.holder == p
+			})
+		})
+		c.connect()
+		s.runFor(time.Second)
+		heal()
+		s.reportCut(began, anyStage)
+		s.awaitClients()
+		s.expect(c.err == nil, "measured: seed %d: it ended with %v", seed, c.err)
+		s.verdict()
 	}
 }

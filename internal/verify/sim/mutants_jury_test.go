@@ -117,10 +117,13 @@ var juryMutants = []policyMutant{
 		{"jury/guests.go", "c.config.Stage.LeaveEpoch(now)", ""},
 	}},
 	{"until it has its name back", "TestAGuestDeliversItsOldResultsIfItsNameHadNoOtherHolder", []patch{
-		{"stage/holder/epochs.go", " && !b.old.forGood", " && false"},
+		{"stage/holder/epochs.go", "regained && !b.old.forGood", "regained && false"},
 	}},
 	{"results on their way are thrown away", "TestAResultThatIsStillOnItsWayDoesNotOutlastItsEpoch", []patch{
 		{"jury/guests.go", "c.links.Disown()", ""},
+	}},
+	{"a lost result is given up", "TestAStreamGoesOnOnceAGuestKnowsThatItsOldResultIsLost", []patch{
+		{"stage/holder/epochs.go", "b.old != nil && b.old.forGood && ", "false && "},
 	}},
 	{"a guest gives up its permits", "TestAGuestStartsNoStepUntilItsOwnerHasHeardOfIt", []patch{
 		{"stage/holder/epochs.go", "o.until = min(o.until, now)", "_ = o"},
