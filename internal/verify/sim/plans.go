@@ -274,10 +274,10 @@ func (r *replay) cut(f *firing) (undo func()) {
 	}
 }
 
-func (*replay) losePackets(f *firing) (undo func()) {
+func (r *replay) losePackets(f *firing) (undo func()) {
 	return forAll(f.hosts, func(h *host) func() {
 		h.loss = f.plan.Percent / 100
-		return func() { h.loss = 0 }
+		return func() { h.loss = r.usualLoss() }
 	})
 }
 

@@ -109,7 +109,7 @@ func (r *replay) boot() {
 	} else {
 		for i := range m.GatewayMachines {
 			r.gatewayHosts = append(r.gatewayHosts, r.newHost(fmt.Sprint("gw", i), m.GatewayCores))
-			r.gatewayHosts[i].zone = m.zoneOf(i)
+			r.gatewayHosts[i].zone, r.gatewayHosts[i].loss = m.zoneOf(i), r.usualLoss()
 		}
 		r.addMachines(m.Count)
 	}
@@ -118,12 +118,20 @@ func (r *replay) boot() {
 	}
 }
 
+// usualLoss is the share of packets that a machine loses with no fault.
+func (r *replay) usualLoss() float64 {
+	if m := r.file.Cluster.Machines; m != nil {
+		return m.LossPercent / 100
+	}
+	return 0
+}
+
 func (r *replay) addMachines(count int) (added []*host) {
 	c := &r.file.Cluster
 	for range count {
 		h := r.newHost(fmt.Sprint("m", len(r.stageHosts)), c.Machines.Cores)
 		h.plugIn(c.Machines.Mbit)
-		h.zone = c.Machines.zoneOf(len(r.stageHosts))
+		h.zone, h.loss = c.Machines.zoneOf(len(r.stageHosts)), r.usualLoss()
 		if all := c.Machines.Slowness; len(all) > 0 {
 			h.slowness = all[len(r.stageHosts)%len(all)]
 		}

@@ -61,6 +61,8 @@ type machineShape struct {
 	GatewayMachines int    `json:"gateway_machines"`
 	GatewayCores    int    `json:"gateway_cores"`
 	Mbit            int    `json:"mbit"` // what a stage machine can send, and receive, each second; 0 is no limit
+	// LossPercent of every machine's packets are lost, throughout.
+	LossPercent float64 `json:"loss_percent"`
 	// Slowness is dealt round the stage machines, whose engines take so many times as long. The referee has no such field.
 	Slowness []int `json:"slowness"`
 }
