@@ -9,7 +9,7 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// Config sets a court up. A process that is no juror needs none of it. No function may block.
+// Config sets a court up. A process that is no juror needs only Stage. No function may block.
 type Config struct {
 	// Juror describes the process, and Address is where it listens.
 	Juror   directory.Juror
@@ -17,8 +17,23 @@ type Config struct {
 	// Apply gets the directory's changes, less the departures of holders that live on their juries.
 	Apply func([]directory.Change, clock.Time)
 	// Acknowledge and Report start the calls of [directory.Clerk], and repeat them until they succeed.
+	// What they say for a juror must be in its [Seat] first, or else that must be gone.
 	Acknowledge func([]directory.Acknowledgement)
 	Report      func(directory.Report)
+	// Claim tries to get the seat of a juror that has exited, and then calls [Court.Inherit].
+	Claim func(id uint64)
+	// Stage may be nil.
+	Stage Stage
+}
+
+// Stage is a process that keeps its state when it becomes a guest.
+type Stage interface {
+	// KeepsResults reports whether it has any that a resume may come for.
+	KeepsResults() bool
+	// LeaveEpoch says that it must deliver nothing that it has computed so far.
+	LeaveEpoch(now clock.Time)
+	// RegainEpoch takes that back, since it has its name again, and nobody else has had that.
+	RegainEpoch()
 }
 
 // Court is one process's part in juries: as a holder and, in a gateway, as a juror. It outlasts
@@ -100,7 +115,9 @@ type ask struct {
 	key     uint64
 	lease   time.Duration
 	at      clock.Time // by the holder's clock
-	invites bool       // the juror goes on with no directory, and takes guests; only then is it sent
+	// These are sent only if one is set, which takes an outage.
+	invites bool   // the juror goes on with no directory, and takes guests
+	seat    uint64 // the juror in whose place an heir is asked
 }
 
 func (a *ask) fields(c *codec.Codec) {
@@ -110,10 +127,15 @@ func (a *ask) fields(c *codec.Codec) {
 	c.Duration(&a.at)
 }
 
+func (a *ask) rareFields(c *codec.Codec) {
+	c.Bool(&a.invites)
+	c.Uint64(&a.seat)
+}
+
 func (c *Court) send(s *link.Session, a ask) {
 	c.codec.StartWriting(nil)
-	if a.fields(&c.codec); a.invites {
-		c.codec.Bool(&a.invites)
+	if a.fields(&c.codec); a.invites || a.seat != 0 {
+		a.rareFields(&c.codec)
 	}
 	s.SendToCourt(c.codec.Rest())
 }
@@ -122,14 +144,15 @@ func (c *Court) send(s *link.Session, a ask) {
 func (c *Court) Take(s *link.Session, message []byte, now clock.Time) {
 	var a ask
 	c.codec.StartReading(message)
-	a.fields(&c.codec)
-	a.invites = len(c.codec.Rest()) > 0
+	if a.fields(&c.codec); len(c.codec.Rest()) > 0 {
+		a.rareFields(&c.codec)
+	}
 	switch {
 	case c.codec.Err() != nil:
 	case a.vouched:
 		c.takeVoucher(s.Juror().ID, a, now)
 	case c.vouch(s.Peer(), a, now):
-		a.vouched, a.invites = true, c.ridesOut(now)
+		a.vouched, a.invites = true, a.seat == 0 && c.ridesOut(now)
 		c.send(s, a)
 	}
 }
