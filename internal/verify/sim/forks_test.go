@@ -287,3 +287,23 @@ func resumeAfterLateInput(t *testing.T, beforeEviction bool) {
 	redone := s.finish().RedoneSteps
 	s.expect(redone == 0, "measured: %d steps ran again", redone)
 }
+
+// The later stages of the client's fork are lost, so its next resume finds only the other fork's.
+func TestAResumeTakesNoLaterStagesOfAnotherFork(t *testing.T) {
+	t.Parallel()
+	for _, missed := range []int{2, 20} {
+		for _, stages := range []int{2, 3} {
+			f := newForks(t, missed, func(s *setup) { s.stages = stages })
+			f.runFor(time.Second) // in which the other replica is heard again
+			f.client.cutWithNoRest()
+			f.kill(f.first[stages-1])
+			if stages > 2 {
+				f.kill(f.first[1])
+			}
+			f.runFor(50 * time.Millisecond)
+			f.client.connect()
+			f.awaitClients()
+			f.expect(f.client.err == nil && len(f.problems) == 0, "it ended with %v: %q", f.client.err, f.problems)
+		}
+	}
+}

@@ -162,12 +162,19 @@ var mutants = []struct {
 
 // mutantModes names the mode for a mutant that ordinary seeds seldom put to the test.
 var mutantModes = map[string]string{
-	"jurors' verdict": juriesMode.name, "checksum of an inexact model's tokens": forksMode.name,
+	"jurors' verdict":          juriesMode.name,
 	"transcripts for a resume": resumesMode.name,
 	"inputs of drafts":         draftsMode, "tokens of drafts": draftsMode, "keeping drafts": draftsMode,
 	"resume point after drafts": draftsMode, "drafts during a repair": draftsMode,
 	"patience of a search": resumesMode.name, "route at both ends": "meddling",
 	"preemption at rest": "meddling", // where memory is short it can preempt for ever, and that record takes too long to check
+}
+
+// mutantScripts names the test for a mutant that thousands of seeds can miss.
+var mutantScripts = map[string]string{
+	"lease proof":                           "TestAResultThatIsStillOnItsWayDoesNotOutlastItsEpoch",
+	"cursor":                                "TestAReaderThrowsAwayWhatItIsSentTwice",
+	"checksum of an inexact model's tokens": "TestAResumeTakesNoLaterStagesOfAnotherFork",
 }
 
 // A policy's mutant keeps every promise of safety, and makes users wait. So a test catches it, and not the checker.
@@ -212,6 +219,13 @@ func TestMutants(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			overlay := writeOverlay(t, m.patches)
 			if !*runMutants {
+				return
+			}
+			if test := mutantScripts[m.name]; test != "" {
+				out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "^"+test+"$", ".").CombinedOutput()
+				if !bytes.Contains(out, []byte("--- FAIL: "+test)) || !bytes.Contains(out, []byte(m.breaks)) {
+					t.Fatalf("%s did not show %q:\n%s", test, m.breaks, out[max(len(out)-2000, 0):])
+				}
 				return
 			}
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "^TestSeeds$", ".",

@@ -5,9 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -284,19 +282,7 @@ func TestAResumeTakesOverAVictimsNextLaunch(t *testing.T) {
 
 // askForMemory has a stage ask for a stream's preemption, as it does when an older one lacks room.
 func (s *script) askForMemory(c *client, stage int) {
-	holder, m := s.at(c, stage), new(wire.Preempt)
-	for _, e := range s.record {
-		if e.Kind == record.Current && e.Stage == stage && e.Generation == c.generations[len(c.generations)-1] {
-			m.Binding = e.Binding
-		}
-	}
-	holder.turn(func(clock.Time) {
-		holder.links.Each(func(session *link.Session) {
-			if session.Peer().Instance == c.stream.gateway.links.Instance() {
-				new(wire.Coder).Send(session, m)
-			}
-		})
-	})
+	s.sendAs(s.at(c, stage), c.stream.gateway, &wire.Preempt{Ref: wire.Ref{Binding: s.bindingAt(c, stage)}})
 }
 
 func (s *script) computesFromTheStart(since int) bool {
