@@ -130,7 +130,7 @@ All entries follow, by subject.
 - [Directory events as differences](directory-events.md)
 - [One deal of cells](one-deal-of-cells.md)
 - [A cold start under load](a-cold-start-under-load.md)
-- [What it would take to keep a guest from delivering its old epoch's results](results-of-an-old-epoch.md)
+- [Keeping a guest from delivering its old epoch's results](results-of-an-old-epoch.md)
 
 ## HTTP and resumes
 

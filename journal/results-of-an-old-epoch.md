@@ -76,9 +76,11 @@ Step 3 alone would end the bug, but would fail streams whenever all gateways res
 | --- | --- |
 | Has the positions already | A checksum. A gateway gets the tokens, and only compares them |
 | Is a stage that lacks them, and some reader has had them all | A refill |
-| Any other | Nothing. The stream waits, and fails after 29 s |
+| Any other | Nothing. The stream waits for the directory, and fails after 29 s |
 
-If the directory returns in time with the old record still there, the name had no other holder. The stage then delivers all as before.
+If the directory returns in time with the old record still there, the name had no other holder. The stage then delivers all as before. If the name was freed, the result is lost, as that of a paused stage is. The stage gives the binding up once a reader asks for it, and that step runs again.
+
+**A guest gives up its permits** until each owner has acknowledged a frame that followed its new name. The directory's news that the old name has gone can overtake that, and the owner then ran the guest's first steps again elsewhere (seed 1466 of `MODE=cells`).
 
 **Results that are still on their way are thrown away** (`link/disowned.go`). The guest's greeting says how many messages it had sent under its old name. A reader drops the results among those, and asks for them again, which the table above answers.
 
@@ -100,6 +102,7 @@ These were argued.
 - **The last stage withheld everything from a gateway that had started anew.** That reads its tokens again from its client's first. What counts is the first token that it lacks.
 - **The first fence ended a link** that had an old result on its way. Its owner then took the stage for lost, and a step ran twice (seed 1232 of `MODE=resumes`).
 - **Withholding was for good at first,** so an outage of 3 s failed streams.
+- **Then it was for good if the name had been freed,** even with no successor. A split of 3 s failed a stream in 25 of 4,000 seeds of `MODE=juries`.
 - **The first test of an heir's promises could not fail.** The restarted gateways knew the successor, and never met the old stage. Its mutants showed that.
 - **A wrong guess:** that gateways with no folder would lose by this. Such a gateway cannot start in an outage at all.
 
