@@ -53,10 +53,14 @@ func (h *Holder) SettleEpoch(regained bool) {
 	})
 }
 
-// hasLostResult reports whether a reader waits for an old result that it can never get from this binding.
+// hasLostResult reports whether a reader, or an heir, waits for an old result that it can never get from this binding.
 func (h *Holder) hasLostResult(b *binding) bool {
-	waits := func(f *feed) bool { return !f.copying && h.lacksOld(b, f) }
-	return b.old != nil && b.old.forGood && b.owner != nil && slices.ContainsFunc(b.feeds, waits) && b.withholds()
+	return b.old != nil && b.old.forGood && b.owner != nil && slices.ContainsFunc(b.feeds, func(f *feed) bool {
+		if f.copying {
+			return b.yield.begun() && b.withholds()
+		}
+		return h.lacksOld(b, f) && (h.isLast() || b.withholds()) // the last stage has no refills
+	})
 }
 
 func (h *Holder) eachWithResults(visit func(*binding)) {
