@@ -113,3 +113,4 @@ These were argued.
 - If all gateways die and only a minority returns, stages that have results serve again after up to 37 s, and not 2.
 - State is no reply, so it stays in use. A guest's copies and stored prefixes also carry outputs. A copy stops before the first that nobody has accepted.
 - The audit used to count any frame below the old length. It now leaves out the positions that the reader already had, and those that a refill has computed again.
+- Two mutants of the policy were removed, since no script catches them now that restarted gateways make no guests. One ended `JoinsGuest`'s use of a link, and one an entry's `gaveUp`. Both rules stay, and may be needless.

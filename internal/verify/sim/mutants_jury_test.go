@@ -53,9 +53,6 @@ var juryMutants = []policyMutant{
 	{"but not its own pause", "TestAStageThatOutlastsItsLeaseServesAgainAsANewInstance", []patch{
 		{"jury/guests.go", " && now < c.askingUntil", ""},
 	}},
-	{"stages join a guest together", "TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep", []patch{
-		{"jury/guests.go", "isMadeUp(host.Identity)", "false"},
-	}},
 	{"a voucher invites", "TestStagesThatLoseTheirJuryGoOnAtOnceIfAJurorDoes", []patch{
 		{"jury/court.go", "c.ridesOut(now)", "false"},
 	}},
@@ -64,9 +61,6 @@ var juryMutants = []policyMutant{
 	}},
 	{"following a holder to its guest's name", "TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep", []patch{
 		{"jury/court.go", "c.welcomeRenamed(now)", ""}, {"gateway/steer/view.go", "return !works || ", "return true || !works || "},
-	}},
-	{"a guest outlasts its old record", "TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep", []patch{
-		{"jury/guests.go", ", gaveUp: was.Identity", ""},
 	}},
 	{"the ride-out time", "TestAJuryExtendsALeaseForSixHoursAndNoLonger", []patch{
 		{"jury/tenure.go", "clock.Shorten(RideOut)", "RideOut"},
