@@ -114,3 +114,7 @@ These were argued.
 - State is no reply, so it stays in use. A guest's copies and stored prefixes also carry outputs. A copy stops before the first that nobody has accepted.
 - The audit used to count any frame below the old length. It now leaves out the positions that the reader already had, and those that a refill has computed again.
 - Two mutants of the policy were removed, since no script catches them now that restarted gateways make no guests. One ended `JoinsGuest`'s use of a link, and one an entry's `gaveUp`. Both rules stay, and may be needless.
+
+### Seeds
+
+No seed of 4,000 of `MODE=juries` from 5000000 breaks a promise, or fails a stream needlessly. The last three that did showed a last stage whose token only a dead gateway had received, a hand-over that waited for a withheld result, and a gap in the simulator, whose guests never took a name from the directory. The first two have no scripted test. Before the last changes, 3,000 seeds of `MODE=resumes` had 462 failed generations and 90 redone steps, as they had without any of this.
