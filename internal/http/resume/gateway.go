@@ -91,6 +91,7 @@ type gateway struct {
 	tokenLag       time.Duration // what it says, or its lost packets show
 	lag            time.Duration // smoothed, with its pulse's
 	recentLag      time.Duration // its fading peak
+	lossy          bool          // its lost packets alone make it lag
 	betterPeers    int           // 0 unless it lags far behind most
 	dialledAt      time.Duration // when the pulse was last asked for
 	hangUpPulse    context.CancelCauseFunc

@@ -9,7 +9,7 @@ import (
 //
 // A gateway's lag says whether it is to blame. One that lags far behind most of its peers gets new requests last, which
 // costs nothing. A stream leaves it only once its tokens are later than a move would make them. Each move makes the next
-// dearer, so few go at a time unless the gateway has nearly stopped. See journal/a-slow-gateway.md.
+// dearer, so few go at a time. See journal/a-slow-gateway.md.
 
 const (
 	// A gateway lags if its tokens have lately waited for over leastLag, and lagRatio times as long as most ready peers'.
@@ -23,8 +23,9 @@ const (
 	lossLag = time.Second
 	// A move takes about moveTime, and resumeTime more for each resume that is ahead of it at its new gateway.
 	moveTime, resumeTime = 100 * time.Millisecond, time.Millisecond
-	// A token meets its gateway's lag up to lagWaits times.
-	lagWaits = 4
+	// allMoving is how many streams of all pools may be leaving a gateway that is short of CPU. Each costs it some, and
+	// more would stop it altogether.
+	allMoving = 64
 	// paceMemory is about how many tokens a stream's usual wait goes by.
 	paceMemory = 32
 )
@@ -45,7 +46,8 @@ func (w *watch) noteLags() {
 	ours, all := 0, 0
 	for _, g := range w.gateways {
 		ours, all = ours+len(g.connections), all+g.load()
-		g.tokenLag = max(time.Duration(g.beat.Lag)*time.Millisecond, time.Duration(g.carrier.lossShare()*float64(lossLag)))
+		forLoss := time.Duration(g.carrier.lossShare() * float64(lossLag))
+		g.lossy, g.tokenLag = forLoss > leastLag, max(forLoss, time.Duration(g.beat.Lag)*time.Millisecond)
 		g.lag += (min(max(g.tokenLag, g.pulseLag()), g.lag+3*leastLag) - g.lag) / lagInertia // however long one pause was
 		g.recentLag = max(g.lag, g.recentLag-g.recentLag/lagMemory)
 		if g.state == beating && g.alive() && g.beat.Ready && !g.retired {
@@ -137,12 +139,13 @@ func (w *watch) shed(g *gateway) {
 	if !g.lags() {
 		return
 	}
-	// Moves load the stages, whose waits must not then cause more moves.
-	explained := lagWaits * g.recentLag
 	for c := range g.connections {
+		if !g.lossy && float64(g.moving.Load())*w.pools >= allMoving {
+			return
+		}
 		cost := moveTime + w.lineTime(g.moving.Load())/time.Duration(g.betterPeers)
 		reading := c.waits.Load()%2 == 1 // or else it would not go on
-		if min(c.gain(), explained) >= cost && reading && c.ctx.Err() == nil {
+		if c.gain() >= cost && reading && c.ctx.Err() == nil {
 			c.shed = true
 			g.moving.Add(1)
 			c.hangUp(errLagging)

@@ -40,15 +40,15 @@ func TestAllPoolsTogetherMoveAsManyAtOnceAsTheLagIsWorth(t *testing.T) {
 			b.answersAfter = time.Second // so that no move ends
 			manyPools(t, pools, 640/pools, a, b)
 			b.with(func() { b.beat.Live = 0 })
-			a.lag(moveTime + 64*resumeTime)
-			if time.Sleep(b.answersAfter); b.postCount() < 56 || b.postCount() > 64+pools {
-				t.Errorf("%d pools moved %d streams at once, want about 64", pools, b.postCount())
+			a.lag(moveTime + 32*resumeTime)
+			if time.Sleep(b.answersAfter); b.postCount() < 24 || b.postCount() > 32+pools {
+				t.Errorf("%d pools moved %d streams at once, want about 32", pools, b.postCount())
 			}
 		})
 	}
 }
 
-func TestStreamsThatWaitForMoreThanTheLagExplainsLeaveNoFaster(t *testing.T) {
+func TestHoweverLateTheyAreOnlySoManyStreamsLeaveAStarvedGatewayAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, b := newFake(), newFake()
 		b.answersAfter = 2 * time.Second
@@ -56,8 +56,8 @@ func TestStreamsThatWaitForMoreThanTheLagExplainsLeaveNoFaster(t *testing.T) {
 		b.with(func() { b.beat.Live = 0 })
 		a.lag(30 * ms)
 		a.hold(false, 2*time.Second)
-		if time.Sleep(b.answersAfter); b.postCount() == 0 || b.postCount() > 21 {
-			t.Errorf("%d streams moved at once, want about 20", b.postCount())
+		if time.Sleep(b.answersAfter); b.postCount() < 48 || b.postCount() > 64 {
+			t.Errorf("%d streams moved at once, want nearly 64", b.postCount())
 		}
 	})
 }
