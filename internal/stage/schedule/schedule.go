@@ -251,21 +251,9 @@ func (s *scheduler) fillTokens(now clock.Time) {
 	if s.sizes.mixed {
 		_, tokens := s.holder.Job().Size()
 		s.fill(&s.rebuilds, holder.Rebuild, min(tokens+s.sizes.bulkSlice, s.limits.Positions))
-		s.fill(&s.prompts, holder.Prompt, min(tokens+s.sliceAfter(now-queuedAt), s.limits.Positions))
+		s.fill(&s.prompts, holder.Prompt, min(tokens+s.sizes.slice, s.limits.Positions))
 		s.topUpWithBatch(tokens, now)
 	}
-}
-
-// sliceAfter is the positions of prompts that join tokens which have waited for some time. If they waited for a call
-// of prompts alone, they have paid for one slice here already. Prompts that queue get theirs all the same, since the
-// engine would otherwise do less when it is full.
-func (s *scheduler) sliceAfter(waited time.Duration) int {
-	paid := waited - s.run.call()/2 // any call costs a token that much, on average
-	if s.tokensLast || s.prompts.Len() > 1 || paid <= 0 {
-		return s.sizes.slice
-	}
-	left := max(sliceTimeFor(s.run.call())-paid, 0) / max(s.run.position(), 1)
-	return min(int(left), s.sizes.slice)
 }
 
 // line is bindings that wait for the engine.
