@@ -41,3 +41,11 @@ My first version gave the refill as much as its binding, and a failover then nev
 A stage counts a prompt as waiting from its acceptance, so the last of a deep pipeline looked fullest. Admission now allows for the calls that a prompt takes to get there.
 
 **More patience for long prompts** (in the commit "Admit a prompt whose state fits…", and taken out by "Hold a long prompt to the short ones' limit again…") let them pass the short prompts' limit outside an overload. Two pipelines of 16 at about 80% refused 6 of 90 with it and the change above, and 7 with neither. Their queues really were over 5 s, so it went.
+
+## The load is restored
+
+A log of every call showed that the wrong guess above was itself wrong. A full call takes 54 ms, and checks of the engine take about 4% of the time. With 62 and 34 requests a second, stages computed 199,000 positions a second. That is 81% of 2,048 in 50 ms, and 85% of their calls were full.
+
+With 72 and 38 they compute 215,000, or 87%. They are in a request's call 95% of the time, and 99% of those calls are full, so batch work is what waits. It is 28% of the positions. The workload has that load again. Its zone's loss cost 658 ms, and no interactive request was refused.
+
+The margin is thin: the two zones that are left computed 143,000 positions a second, and 150,000 were asked for. So first tokens slowed, to 2.3 s at the p99, and a longer outage would end in refusals.
