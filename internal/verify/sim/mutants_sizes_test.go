@@ -34,6 +34,9 @@ var sizesMutants = []policyMutant{
 	{"a failure waits for the other job", "TestAnExportThatFailsBesideACallRedoesNoStep", []patch{
 		{"stage/holder/side.go", "if job.failed() && h.otherThan", "if false && h.otherThan"},
 	}},
+	{"a held export of a spoilt state is withdrawn", "TestAStateThatACallSpoilsIsNotExportedAfterIt", []patch{
+		{"stage/holder/job.go", "job.withdrawSpoilt()", ""},
+	}},
 	{"waiting for a call's inputs", "TestALongPromptFillsADevicesCalls", []patch{
 		{"stage/schedule/prompts.go", "case waiting > 1 ||", "case waiting > 0 ||"},
 	}},

@@ -105,3 +105,20 @@ func TestTheHeirsOfADeviceComputeNothingAgain(t *testing.T) {
 		s.finish()
 	}
 }
+
+// A request that shares a running prompt has that saved, which needs the engine alone. So the save waits for a call.
+func TestAStateThatACallSpoilsIsNotExportedAfterIt(t *testing.T) {
+	const call = 20 * time.Millisecond
+	for after := time.Duration(0); after < 4*call; after += call / 4 {
+		s := newScript(t, replicas(1), overlapping, func(s *setup) {
+			s.stages, s.stepDelay, s.device.callCost, s.keepTurns, s.stateIgnoresSampling, s.disks = 1, 0, call, time.Minute, true, true
+		})
+		c := s.request(200, 20)
+		s.poison(c, 0, 205, panics)
+		s.awaitTokens(c, 4)
+		s.runFor(after)
+		s.askAbout(c, 192, 2)
+		s.awaitClients()
+		s.expect(len(s.problems) == 0, "%q", s.problems)
+	}
+}
