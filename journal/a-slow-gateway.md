@@ -79,6 +79,8 @@ Wherever a run cost over a second, the pulse fell silent for 350 ms or more, and
 
 On two cells of separate machines, two calms cut no stream. A gateway with a fifth of its CPU cost 520 ms, and 164 in a run in which it kept up. One gateway that stalled briefly lost 591 streams, before the last two rules.
 
+At full size (32408731, without the limit of 64), hosts withheld more than before: 21% of the CPU from one gateway in ten. The calm cost 821 ms, and proxies cut 3,625 streams for lag and 2,457 for silence. The slow gateway's event cost 1,704 ms. Its worst streams came 18 s later, and went from one withheld gateway to another that was behind.
+
 **Making before breaking was not built.** A resume's first question cuts the old stream at the stages, so only the wait to be accepted could overlap. That was 0.9 s in the calm at full size, when 1,280 moved at once. With few at a time it is a few milliseconds, and a move costs less than one token's time.
 
 ## A request in a dead gateway's queue
