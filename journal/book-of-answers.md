@@ -102,3 +102,7 @@ A book took 39 to 45 writes in fleets of 1, 3 and 48 machines, with 1, 2 and 12 
 
 With the votes it cost 105 to 145 ms. At d000ae20, on a quiet host of 32 cores, it cost 29 and 37 ms in two runs. Other changes since have a part in that.
 A run of an earlier commit on a host that other work had filled gave 370 ms, with steps that took nearly twice the CPU.
+
+## On the merged code
+
+At 4e7b5080, all 26 black-box cases of wrong answers and lost data were right, in one run. The eight cases of the latest users' bugs were right there or at 0ee795ca. An engine whose state cannot be exported by position exits at its start, and says why.
