@@ -91,7 +91,8 @@ func (h *Holder) addDrafts(b *binding, most int) int {
 		return 0
 	}
 	if h.config.Stage == 0 {
-		h.guess(b, from, most)
+		// All streams' drafts together lengthen a pass by no more than one call of a prompt would. A fault's wait comes on top.
+		h.guess(b, from, min(most, h.costs.BulkSlice/max(h.stats.Live, 1)))
 	}
 	if b.drafts == nil || b.drafts.arrived.binding != b.id || b.drafts.arrived.from != from {
 		return 0
