@@ -25,7 +25,17 @@ Only the chosen forms were built, so these rest on reasons, and not on numbers.
 | What if a stage is replaced in mid-pass? | Accepted drafts raise the heir's resume point, so it rebuilds them. Drafts that are still on their way are refused | Accepting those would make the heir's steps second runs |
 | When to back off? | Each guess is scored against the real token, computed or not, by the length of its match. A draft is added while it raises the expected tokens a second | Backing off after misses needs a timer, and must waste drafts to notice that a quotation has begun |
 
-The price of a draft is the scheduler's measured cost of a position, times the number of stages or of streams, whichever is more. So a busy stage makes only drafts that are nearly certain. The priors and the default of 15 were set before any measurement, and have not been tuned.
+The price of a draft is the scheduler's measured cost of a position, times the number of stages or of streams, whichever is more. The priors and the default of 15 were set before any measurement, and have not been tuned.
+
+## What it gains and costs
+
+`docs/gguf.md` has the table. By themselves, drafts made a reply that quotes or edits 1.9 to 4.9 times as fast. The prompts were from parts of the text that no earlier run had used. The 1.7B rows ran seven at a time on one 32-core machine, and the 135M rows beside other work, so differences under about 15% mean little. A time limit cut the 1.7B model's rows for unguessable text short: 18 pairs with eight streams had a median of 1.0, from 0.79 to 1.24. The 135M model's 0.92 is a miss that a quiet machine has yet to confirm or clear.
+
+With a model that costs nothing, `BenchmarkStepAtPosition` took 156 µs a token before (125 to 182), and 150 after (118 to 173), in five runs each.
+
+**The price of a draft left out the pause.** With 32 streams on four stages of the 1.7B model, the longest pauses were 1.1 and 1.8 s with drafts, against 0.9 and 0.6 s. Three of the four rows with 32 streams against a goal were 6 to 10% slower. Drafts that are nearly certain gain almost nothing on a busy stage, and make every pass longer. So all streams' drafts together may now add only what one call of a prompt does, at most 250 ms a stage. By the measured costs, that leaves 32 streams none.
+
+The table was measured before that bound, and should be measured again. The only later run of the 1.7B model's kill was at the lowest priority under a load average of over 100, and paused 0.70, 0.68 and 1.53 s.
 
 ## What the simulator found
 
