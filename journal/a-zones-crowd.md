@@ -1,0 +1,75 @@
+# What a zone's crowd of resumes costs
+
+## The problem
+
+At [full size](where-the-time-goes-2.md) a zone's loss cost the last stream 5.0 s, and the 1,000th from last 1.9 s. A cell there has 160 stages and seven gateways of four cores, with 1,200 streams each. It loses two or three gateways and a third of its stages at once. A survivor accepted about 1,000 resumes a second, with 45% of its machine idle.
+
+## Why 1,000 a second
+
+Each turn of [the lock](the-lock.md) gives requests a millisecond. A resume held it for about 290 µs, and the rest of a turn took 2 to 3 ms, which makes 1,000 a second. Those are from four gateways' profiles and by arithmetic. The turns were not timed.
+
+Over half of the 290 µs chose a home that the resume did not need. A lost zone made that far dearer: a replica with no holder left had the lowest floor of all, so each was rated for every request. Another tenth of the lock chose places for standbys that then had to wait.
+
+The floor, by estimate, for 1,150 tokens of prompt and 200 seen on one core of the 32-core host:
+
+| | µs |
+| --- | --: |
+| net/http, its goroutines and two shares of a system call | 35 |
+| Hashing the prompt three times, and a link of the cursor's chain for each token seen | 20 |
+| Decoding the tokens | 5 |
+| Under the lock: the history, four orders, and a question of 50 bytes for each of 160 holders | 15 |
+
+That is about 50,000 a second on four cores that do nothing else.
+
+## What each change gained
+
+The real processes are `zone-crowd` on a quiet 32-core host, unless noted. The simulator is `cell-with-proxies` at `-scale 0.25`, which makes each byte and message four times as dear.
+
+| Change | Measured by | Before | After |
+| --- | --- | --: | --: |
+| A resume whose stages all have a holder rates no home, and a replica with no holder is a last resort | Accepting under the lock, ms in three runs' profiles | 340 | 106 |
+| A standby that has to wait gets no place | Protecting under the lock, likewise | 94 | 34 |
+| The cursor is checked once, and prompts are hashed in place | Cursors, ms in four runs' profiles | 120 | 94 |
+| Every proxy gets the prompt's tokens, and resumes with them packed | Reading a body, µs in `BenchmarkACrowdOfResumes` on a busy host | 116 | 79 |
+| A request's stack grows once, early | Moving stacks, likewise | 36 | 14 |
+| A standby stands in during the search | The simulator's worst wait on seeds 1 to 3, ms | 1,062; 755; 448 | 1,010; 540; 452 |
+| The gateway looks every 5 ms while a witness is awaited | 20 resumes after a verdict in a script: mean and worst, ms | 113; 131 | 88; 105 |
+| A zone's standbys are spread evenly | The simulator's worst on seeds 1 to 6 | 1,010; 540; 452; 802; 641; 534 | 741; 655; 437; 883; 539; 536 |
+| | Its slowest 1% in that second, mean of the six | 430 | 390 |
+| No gateway makes standbys for 600 ms after a verdict on a zone | The simulator's worst on seeds 1, 2 and 4 | 741; 655; 883 | 597; 635; 513 |
+
+The packed prompt also spares a tokenizer that runs in the gateway, such as a GGUF model's, which was not measured. It costs each stream about 4 bytes a token more on the way to its proxy, and in that proxy's memory. The quicker looks changed nothing in the simulator's cell, whose resumes all come before or just after the verdict.
+
+The live page also went through all 2,084 processes for each stage that lost its lease, which took 0.25 s of each gateway's CPU two seconds after the loss. It now passes over those that were there before.
+
+### A standby stands in
+
+A resume used to bind its standby, be declined, wait for the search and be launched again. Only then did the standby load. The refusal was there because another holder may have got further. But nothing new can be computed while the search lasts, since the first stage gets no input. So the standby that the cursor names now takes the binding at once, and the search compares it with the answers as it would a running one.
+
+- The first version let any copy stand in. After a move, the cursor's holder *is* the copy. It was made current, and the stream lost its standby: a test then waited 6.2 s at the next loss.
+- A stream that has no token yet does not get this. What its standby lacks of the prompt may be steps of a holder that is only cut off.
+- A second copy that was two positions longer still caused a new launch. One that is level and spares no step no longer does.
+
+### Two things that the stages waited for
+
+The first guess was that the stages had no part in the tail. Their lag was zero in the metrics, and profiles showed 10 to 50 ms of imports for each. The simulator's worst streams showed otherwise.
+
+**Standbys were uneven.** A replica's ten partners were evenly spaced among those in other zones *and* on the far half of the ring. That is even only if zones lie regularly on the ring, and replicas take the first free number. On separate machines a survivor took over between 19 and 261 streams, where the mean was 105. The replicas of a zone now take turns at all the others. In a test of 40 and 48 replicas, the fullest survivor had up to 1.8 times the mean, and now has under 1.25.
+
+**A gateway that had lost only standbys made them again at once.** [New standbys wait](streams-before-copies.md) while a twentieth of the gateway's own streams are stopped. But a gateway's streams lie on few replicas, so many had none in the lost zone. Three of five began 450 copies or more before the first resume had come, and the others began while their last streams still waited. With a whole second's wait, the stages were 35% busy in that second and not 80%, and the worst waits on six seeds were 419 to 635 ms. 600 ms gave the same on the three seeds that were run, and protects the streams sooner. It is a new timer. The alternative is for holders to report that they are repairing, which they cannot before the resumes have come.
+
+## What was not built
+
+| Option | Why not |
+| --- | --- |
+| A search that asks only the stages that the cursor names | [It runs steps twice](verdicts-for-resumes.md). Questions are already batched by link: they cost 17 µs of a resume's lock, and under 1 µs at each stage |
+| Counting a resume from when its proxy hung up, so that one that has queued needs no new witness | It would save the last ones about 90 ms. But a stage that came back meanwhile would be passed over, where today it is found |
+| Putting off the adoption of old standbys | It is 11 µs of a resume |
+| Leaving a body's members in the body's memory | A response keeps some of them, and would keep the whole body uncounted |
+| A round that visits only the generations that have changed | The round is 6% of a core at 1,200 streams, and 38% of the lock in the calm. Its profile is flat, and a quarter of it only counts exposed streams. It grows with a gateway's streams, and not with the fleet |
+
+## Wrong guesses
+
+- That the lock was the whole limit. Without the homes it was about 40% busy in a crowd, and the rate on separate machines only doubled. The gateway's machine is then full: about 0.5 ms for each resume, its own streams' tokens and failovers, and a network that uses its cores.
+- That the proxies' turns were the limit on the 32-core host. A trace showed 3.5 of the gateway's 4 threads running.
+- A first workload had a model so cheap that nothing got a standby, and measured rebuilds.
