@@ -56,7 +56,7 @@ The first guess was that the stages had no part in the tail. Their lag was zero 
 
 **Standbys were uneven.** A replica's ten partners were evenly spaced among those in other zones *and* on the far half of the ring. That is even only if zones lie regularly on the ring, and replicas take the first free number. On separate machines a survivor took over between 19 and 261 streams, where the mean was 105. The replicas of a zone now take turns at all the others. In a test of 40 and 48 replicas, the fullest survivor had up to 1.8 times the mean, and now has under 1.25.
 
-**A gateway that had lost only standbys made them again at once.** [New standbys wait](streams-before-copies.md) while a twentieth of the gateway's own streams are stopped. But a gateway's streams lie on few replicas, so many had none in the lost zone. Three of five began 450 copies or more before the first resume had come, and the others began while their last streams still waited. With a whole second's wait, the stages were 35% busy in that second and not 80%, and the worst waits on six seeds were 419 to 635 ms. 600 ms gave the same on the three seeds that were run, and protects the streams sooner. It is a new timer. The alternative is for holders to report that they are repairing, which they cannot before the resumes have come.
+**A gateway that had lost only standbys made them again at once.** [New standbys wait](streams-before-copies.md) while a twentieth of the gateway's own streams are stopped. But a gateway's streams lie on few replicas, so many had none in the lost zone. Three of five began 450 copies or more within 0.2 s of the loss, and the others began while their last streams still waited. With a whole second's wait, the stages were 35% busy in that second and not 80%, and the worst waits on six seeds were 419 to 635 ms. 600 ms gave the same on the three seeds that were run, and protects the streams sooner. It is a new timer. The alternative is for holders to report that they are repairing, which they cannot before the resumes have come.
 
 ## What was not built
 
@@ -70,6 +70,6 @@ The first guess was that the stages had no part in the tail. Their lag was zero 
 
 ## Wrong guesses
 
-- That the lock was the whole limit. Without the homes it was about 40% busy in a crowd, and the rate on separate machines only doubled. The gateway's machine is then full: about 0.5 ms for each resume, its own streams' tokens and failovers, and a network that uses its cores.
+- That the lock was the whole limit. Without the homes, `zone-crowd` held it for 134 ms of the 600 after the loss, and the rate on separate machines only doubled. The gateway's machine is then full: about 0.5 ms for each resume, its own streams' tokens and failovers, and a network that uses its cores.
 - That the proxies' turns were the limit on the 32-core host. A trace showed 3.5 of the gateway's 4 threads running.
 - A first workload had a model so cheap that nothing got a standby, and measured rebuilds.
