@@ -170,9 +170,9 @@ func (s *Session) sendGreeting(kind uint8, now clock.Time) {
 	g := greeting{
 		kind: kind, protocol: Protocol, session: s.id, attempt: s.attempt, resuming: s.everUp,
 		from: Peer{Identity: t.names[len(t.names)-1], Instance: t.instance, Address: t.address}, to: s.target,
-		received: s.received, sentAt: now, juror: t.juror,
+		received: s.received, sentAt: now, juror: t.juror, disowned: s.disowned.own,
 	}
-	t.sendFrame(s.conn, g.fields)
+	t.sendFrame(s.conn, g.write)
 }
 
 // sendFrame sends a frame that has no number, at once.
@@ -185,8 +185,7 @@ func (t *Table) sendFrame(conn ConnID, fields func(*codec.Codec)) {
 // greet answers the first frame of an accepted connection.
 func (t *Table) greet(conn ConnID, frame []byte, now clock.Time) {
 	var hello greeting
-	t.codec.StartReading(frame)
-	hello.fields(&t.codec)
+	hello.read(&t.codec, frame)
 	if hello.kind >= frameData && hello.kind <= frameCourt || !t.forgetLoose(conn) {
 		return // left over from a session that has ended
 	}
@@ -239,8 +238,7 @@ func (s *Session) takeAnswer(frame []byte, now clock.Time) {
 		return
 	}
 	var welcome greeting
-	t.codec.StartReading(frame)
-	welcome.fields(&t.codec)
+	welcome.read(&t.codec, frame)
 	if t.codec.Err() != nil || welcome.kind != frameWelcome || welcome.session != s.id {
 		s.disconnect(now)
 		return
@@ -250,7 +248,7 @@ func (s *Session) takeAnswer(frame []byte, now clock.Time) {
 }
 
 func (s *Session) establish(g *greeting, now clock.Time) {
-	s.noteName(g.from)
+	s.noteName(g)
 	s.table.hangUp(&s.rival)
 	s.table.hangUp(&s.bridging)
 	s.peer, s.up, s.everUp, s.connAt, s.heardAt = g.from, true, true, now, now

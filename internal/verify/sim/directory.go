@@ -47,6 +47,7 @@ type lease struct {
 	jury    jury.Jury
 	mark    *directory.Mark
 	acks    map[uint64]bool
+	traded  bool
 }
 
 func (s *registry) reachable(p *process) bool {
@@ -80,6 +81,7 @@ func (s *registry) grant(p *process, granted directory.Record) *lease {
 			w.problem("%v %s: %s of %v", p, twoHolders, l.Name, old.holder)
 		}
 	}
+	l.traded = s.kept[l.Name].holder == p && w.now < s.kept[l.Name].until
 	delete(s.kept, l.Name)
 	s.leases[l.Name], s.granted[l.Name] = l, append(s.granted[l.Name], l)
 	s.changed()
@@ -184,6 +186,8 @@ type view struct {
 	seen    bool // at least once
 	pending bool
 	stale   int // faults that hold its watch up
+	// saved is set if the copy in its folder has fallen behind.
+	saved []directory.Record
 }
 
 // refreshView tells a gateway, after a delay, how the directory differs from its view. Changes
