@@ -5,8 +5,6 @@ import (
 	"crypto/tls"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"fernhollow.example/baton/directory/etcd/internal/dial"
 	"fernhollow.example/baton/directory/etcd/internal/relay"
@@ -21,9 +19,6 @@ const maxCalls, maxBatches = 3, 2
 // Go has no priorities, so a thousand handshakes or listings would each take a turn before every
 // step of Raft. The gate lets them start one at a time, and only when a thread has nothing else to
 // do. Renewals do not pass it. What waits costs no CPU, and leaves its line when its client gives up.
-//
-// That is not enough where the member lacks CPU. A commit passes through a dozen goroutines on two members, and at each
-// one it would wait for a handshake that has begun. So the gate is also shut while a batch of renewals is committed.
 type gate struct {
 	// Each kind of work has a line, so that a crowd of one kind holds up no other.
 	handshakes, glances, calls, claims line
@@ -31,9 +26,6 @@ type gate struct {
 	observerHandshakes, observerCalls line
 	// Handshakes with no pass, of gRPC and of the rest.
 	strangeHandshakes, strangeRenewals line
-
-	shut      atomic.Pointer[context.Context] // ends with the last batch of renewals
-	openUntil clock.Time                      // only the relay uses it
 
 	mu    sync.Mutex
 	alarm *clock.Alarm
@@ -60,28 +52,6 @@ func (g *gate) close() error {
 	return nil
 }
 
-// duringRenewals returns what to call once a batch that begins now has been committed, or has failed. The gate stays
-// open for as long as it was last shut, since commits to a slow disk follow each other with no pause.
-func (g *gate) duringRenewals() (done func()) {
-	committing, end := context.WithCancel(context.Background())
-	shutAt := max(clock.Now(), g.openUntil)
-	shutting := time.AfterFunc(shutAt-clock.Now(), func() { g.shut.Store(&committing) })
-	return func() {
-		shutting.Stop()
-		end()
-		if now := clock.Now(); now > shutAt {
-			g.openUntil = now + (now - shutAt)
-		}
-	}
-}
-
-// awaitRenewals holds up the lines of crowds. It leaves out operators, and connections that renewals need.
-func (g *gate) awaitRenewals(l line) {
-	if shut := g.shut.Load(); shut != nil && l != g.observerHandshakes && l != g.observerCalls && l != g.strangeRenewals {
-		<-(*shut).Done() // the relay gives a batch up after a second
-	}
-}
-
 // enter waits for a place in a line, and then for an idle thread. Unless it fails, the caller must leave.
 func (g *gate) enter(ctx context.Context, l line) error {
 	select {
@@ -89,7 +59,6 @@ func (g *gate) enter(ctx context.Context, l line) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	g.awaitRenewals(l)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.alarm.Yield()
