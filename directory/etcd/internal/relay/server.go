@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -19,6 +20,8 @@ const (
 	BatchInterval = 80 * time.Millisecond
 	// maxBatch renewals of the largest size stay under etcd's limit for a request.
 	maxBatch = 1024
+	// maxCommits batches may be under way at once.
+	maxCommits = 4
 	// maxQueued bounds the renewals that wait for a batch. Beyond it, connections are not read.
 	maxQueued = 16 * maxBatch
 	// commitTimeout is how long after its arrival a renewal is given up, so that its holder sends
@@ -47,11 +50,14 @@ type waiting struct {
 // holder is a connection. All its answers are of one revival, so only a new one can bring an old disk's.
 type holder struct {
 	net.Conn
+	mu       sync.Mutex
 	answered bool
 	revival  uint64
 }
 
 func (h *holder) mayAnswerIn(revival uint64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	if !h.answered {
 		h.answered, h.revival = true, revival
 	}
@@ -87,25 +93,30 @@ func (s *Server) Serve(ctx context.Context, conn net.Conn) {
 	}
 }
 
-// Run commits batches until ctx ends.
+// Run commits batches until ctx ends. A batch does not wait for the one before it: on a member that lacks CPU, a
+// renewal would then take two slow commits, and a lease lasts for only two renewals.
 func (s *Server) Run(ctx context.Context) {
-	var batch []waiting
-	for behind := false; ; {
+	var committing sync.WaitGroup
+	defer committing.Wait()
+	for places := make(chan struct{}, maxCommits); ; {
+		var batch []waiting
 		select {
 		case <-ctx.Done():
 			return
 		case first := <-s.queue:
-			batch = append(batch[:0], first)
+			batch = append(batch, first)
 		}
-		if len(s.queue) < maxBatch && !behind {
+		if len(s.queue) < maxBatch {
 			time.Sleep(UntilNext(BatchInterval, 0))
 		}
-		began := time.Now()
+		places <- struct{}{}
 		for len(batch) < maxBatch && len(s.queue) > 0 {
 			batch = append(batch, <-s.queue)
 		}
-		s.settle(ctx, batch)
-		behind = len(s.queue) > 0 && (len(batch) == maxBatch || time.Since(began) > BatchInterval)
+		committing.Go(func() {
+			s.settle(ctx, batch)
+			<-places
+		})
 	}
 }
 
