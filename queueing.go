@@ -71,6 +71,7 @@ func (k *sink) awaitRoom(ctx context.Context, order *owner.Request, brought curs
 	if k.waiter == nil {
 		return err
 	}
+	order.Queued = true
 	defer n.InspectBatched(func(now clock.Time) {
 		g.queue.Leave(k.waiter, !errors.Is(err, ErrOverloaded))
 		k.waiter, g.queued.Waited, g.queued.WaitedFor = nil, g.queued.Waited+1, g.queued.WaitedFor+now-joinedAt
@@ -103,7 +104,7 @@ func (k *sink) patience() time.Duration {
 // generateInTurn starts the generation here, unless others of its line are waiting for the room.
 func (k *sink) generateInTurn(order *owner.Request, now clock.Time) (*owner.Generation, error) {
 	g := k.gateway
-	if order.MayQueue && k.waiter == nil && !g.owner.HasClaims(k) {
+	if order.MayQueue && k.waiter == nil && !order.IsSibling && !g.owner.HasClaims(k) {
 		if refusal := g.queue.Ahead(classOf(order), positionsOf(order)); refusal != nil {
 			return nil, refusal
 		}

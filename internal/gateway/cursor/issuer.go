@@ -4,7 +4,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash"
@@ -75,6 +74,9 @@ func (is *Issuer) Start(r *Request) (Place, Receipt, error) {
 		err = fmt.Errorf("%w: an older version of baton issued it, whose build may have other weights", ErrOtherModel)
 	}
 	brought.Signed = err == nil && slices.ContainsFunc(is.signers(), func(signer hash.Hash) bool { return c.signedBy(signer, r.Cursor) })
+	if !brought.Signed { // or any client could have the gateway dial the whole fleet
+		brought.Where.Scope.Reach = min(brought.Where.Scope.Reach, 1)
+	}
 	if err == nil && !brought.Signed && is.SignedOnly {
 		err = errors.New("the cursor was not signed by this cluster for this limit on tokens, so the resume cannot be billed")
 	}
@@ -108,12 +110,7 @@ func ModelOf(spec model.Spec) string {
 }
 
 func tagOf(r *Request, fingerprint string) wire.Tag {
-	bytes := fmt.Appendf(make([]byte, 0, 192+4*len(r.Prompt)), "%s %q %v\n", fingerprint, r.Tenant, r.Sampling)
-	for _, token := range r.Prompt {
-		bytes = binary.LittleEndian.AppendUint32(bytes, token)
-	}
-	sum := sha256.Sum256(bytes)
-	return wire.Tag{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
+	return wire.Tag(wire.KeyOf(fmt.Appendf(nil, "%s %q %v\n", fingerprint, r.Tenant, r.Sampling), wire.BytesOf(r.Prompt)))
 }
 
 // Issued reports whether the cluster recently gave a cursor to a client.

@@ -10,6 +10,7 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/internal/wire/flow"
@@ -60,10 +61,15 @@ type Request struct {
 	Stops bool
 	// Resumed means that the cluster has accepted this work before, so it is not refused for load.
 	Resumed bool
+	// Siblings is the number of further choices to admit with it. IsSibling marks such a one, which no load refuses.
+	Siblings  int
+	IsSibling bool
 	// Patient means that the caller would offer it again in a moment, once more has been measured.
 	Patient bool
 	// MayQueue means that the caller will wait for room and offer it again, so a refusal for load does not count as one.
 	MayQueue bool
+	// Queued means that it has been waiting, and so would rather have a late first token than a refusal.
+	Queued bool
 	// Client says who asks. Clients never share state, and under overload they share the cluster by Weight.
 	Client string
 	Weight float64
@@ -106,6 +112,8 @@ type Whereabouts struct {
 	Build uint32
 	// Makers are the holders that its tokens may rest on, beside those that run it.
 	Makers wire.Makers
+	// Scope is the owner's, or zero if that is not known.
+	Scope roster.Scope
 }
 
 // NamesHolders is false if no state is known of.
@@ -318,7 +326,9 @@ func (o *Owner) announceRoute(g *Generation) {
 	for stage, slot := range g.slots {
 		route[stage] = slot.current.peer.Address.Identity
 	}
-	g.sink.Routed(g.whereabouts(), route)
+	where := g.whereabouts()
+	where.Scope = o.scope
+	g.sink.Routed(where, route)
 }
 
 func (g *Generation) whereabouts() Whereabouts {

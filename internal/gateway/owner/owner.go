@@ -23,6 +23,7 @@ import (
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/base/ids"
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/internal/wire/flow"
@@ -100,6 +101,7 @@ type Owner struct {
 	detours     detours
 	custody     custody
 	lastID      uint64
+	scope       roster.Scope
 	questions   []wire.Question // room for Locate
 
 	lackingNotes    flow.Waiting[*noteFeed]
@@ -199,7 +201,7 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Advanced:
 		o.with(m.Binding, func(b *Binding) { o.takeAdvanced(b, m, now) })
 	case *wire.Secured:
-		if b := o.bindings[m.Reader]; !o.passToSource(m, m.Pair, now) && b != nil && b.peer != p { // a copy's source speaks for it
+		if b := o.bindings[m.Reader]; !o.passToSource(m, m.Pair, now) && b != nil && (b.peer != p || m.Source == 0) { // a copy's source speaks for it, until it is loaded at once
 			o.takeSecured(b, m, now)
 		}
 	case *wire.Reused:

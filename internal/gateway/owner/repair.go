@@ -38,7 +38,7 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 	// What a binding computed before it handed back is read to the end, so that no step is redone.
 	// But if it has no state and has delivered it all, its reader's heir would have it recompute that log.
 	at := 0
-	if old.phase == yielded && (!g.slots[stage].stateless || old.final > g.in.Cursor) {
+	if old.phase == yielded && (!g.slots[stage].stateless || old.final > g.in.Cursor) && !o.leavesNoResult(old) {
 		at = old.final
 	}
 	order.Resume, done = old.resume, true
@@ -86,6 +86,13 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 	return order, done
 }
 
+// leavesNoResult reports whether a binding that is left in haste has only outputs that the next stage had used before its
+// own move. That stage's heir then catches up from this one's, and not from a holder that may be slow to answer.
+func (o *Owner) leavesNoResult(old *Binding) bool {
+	g, next := old.generation, old.stage+1
+	return old.abrupt && next < len(g.slots) && old.final <= g.Current(next).resume && wire.CopiesLog(o.config.Spec, old.stage)
+}
+
 // seal sends a Seal unless that is done already, and reports whether the reader has answered.
 func (o *Owner) seal(reader, source *Binding, at int, now clock.Time) bool {
 	if reader.sealed != nil && reader.sealed.Source == source.id {
@@ -109,8 +116,9 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	}
 	g.stopSeeking(stage)
 	slot.survived = max(slot.survived, slot.mostCopied())
-	old.notePassedOn(max(order.Resume, slot.mostCopied()))
+	old.notePassedOn(order.Resume, slot.mostCopied())
 	b.stopCopying()
+	o.noteHeir(b, order.Consumed.Length)
 	o.startRunning(b, now)
 	order.Binding, order.Source, order.Isolation = b.id, g.upstream(stage), o.config.Policy.Isolation(g, stage)
 	order.Earlier, order.Waited = g.earlier.Generation, g.waitedToReturn(now)

@@ -66,6 +66,10 @@ type Request struct {
 	Accepted bool
 	// Batch means that it may have only what is idle, and Returns that it is such work that was preempted.
 	Batch, Returns bool
+	// Siblings is the number of further choices that are admitted with it.
+	Siblings int
+	// Queued means that it has had to wait for room, in a burst that is not known to be an overload.
+	Queued bool
 	// Leeway stretches the limits of admission, for a client that has had less than its share. It is from 0 to 1.
 	Leeway float64
 	// Contested means that there are other clients, even if none has asked yet.
@@ -177,11 +181,16 @@ func (f *Fleet) homeScore(h *Holder, home *Replica, now clock.Time) float64 {
 }
 
 // floorOf is a home's score for a request that all its holders admit, if the stages that it lacks cost nothing.
+// One that lacks them all is a last resort. Otherwise each of a lost zone's would be rated for every request.
 func (f *Fleet) floorOf(r *Replica, now clock.Time) (floor float64) {
+	serves := false
 	for stage := range r.stages {
 		if h := r.At(stage); h != nil {
-			floor += f.homeScore(h, r, now)
+			floor, serves = floor+f.homeScore(h, r, now), true
 		}
+	}
+	if !serves {
+		return math.Inf(1)
 	}
 	return floor/float64(len(r.stages)) + nearPreference*r.distance
 }
@@ -265,6 +274,11 @@ func (f *Fleet) Route(route []*Holder, request *Request, now clock.Time) (*Repli
 	}
 	f.recount(recountEvery, now)
 	f.decisions++
+	if request.Accepted && len(request.Warm) == len(route) && !slices.Contains(request.Warm, nil) { // resumes come by the thousand
+		if home, _ := f.routeWarm(route, request, math.Inf(1), nil, now); home != nil {
+			return home, nil
+		}
+	}
 	search := routing{f, request, now, map[lack]*Holder{}}
 	home, score, refusal := search.bestHome()
 	if refusal != nil {

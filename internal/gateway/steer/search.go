@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
@@ -24,7 +25,7 @@ const guestPatience = 3 * time.Second
 // search is the questions of one generation, on one route.
 type search struct {
 	generation *owner.Generation
-	// lost has the stages whose first holder has declined or gone.
+	// lost has the stages whose first holder has declined or gone, or only stands in.
 	lost    map[int]bool
 	answers []located   // of the holders that have something
 	asked   []*question // by stage, or nil
@@ -47,7 +48,7 @@ func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
 		s.searchOf(g)
 	}
 	for stage := 0; stage < s.config.Spec.Stages && g.Routed(); stage++ {
-		if g.Seeks(stage) && g.Current(stage).Lost() {
+		if g.Seeks(stage) && g.Current(stage).Lost() || g.StandsIn(stage) {
 			s.beginSearch(g, stage, now)
 		}
 	}
@@ -73,12 +74,12 @@ func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
 	}
 	found := pending.found()
 	s.endSearch(g)
+	for stage := range pending.lost {
+		s.noteUnreached(g, stage)
+	}
 	if len(found) == 0 {
 		s.Settle(g)
 		return false
-	}
-	for stage := range pending.lost {
-		s.noteUnreached(g, stage)
 	}
 	s.Recall(g, found, now) // which does nothing if a late answer has brought the state after all
 	return true
@@ -93,10 +94,19 @@ func (pending *search) found() map[int]*owner.Peer {
 		}
 	}
 	for stage := range pending.lost {
-		found[stage] = best[stage].at
+		if !g.StandsIn(stage) {
+			found[stage] = best[stage].at
+		}
 	}
 	for stage, a := range best {
-		if pending.knowsResults(stage) && isBetter(g, a.Answer, wire.Answer{Role: wire.Current, Length: g.Results(stage)}) {
+		present := wire.Answer{Role: wire.Current, Length: g.Results(stage)}
+		if g.StandsIn(stage) {
+			present.Role = wire.Copying
+			if a.Role == wire.Copying && a.Length < g.Length() && placement.RebuildTime(holderOf(a.at), a.Length-present.Length) <= level {
+				continue // a second copy that is level with it would spare no step
+			}
+		}
+		if pending.knowsResults(stage) && isBetter(g, a.Answer, present) {
 			found[stage] = a.at
 		}
 	}
