@@ -163,6 +163,7 @@ type Generation struct {
 	rest        *rest        // nil while it has a client
 	in          flow.Inlet   // from the last stage
 	inSum       uint32
+	drafts      drafts
 	tainted     bool // a maker that it has just gained is convicted
 	slots       []slot
 	progressAt  clock.Time
@@ -298,11 +299,7 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 
 // newHistory keeps one copy of a document, however many prompts begin with it.
 func (o *Owner) newHistory(prompt []model.Token) blocks.Array {
-	records := make([]byte, 0, len(prompt)*model.TokenBytes)
-	for _, token := range prompt {
-		records = binary.LittleEndian.AppendUint32(records, token)
-	}
-	return o.historyPool.NewSharedArray(records)
+	return o.historyPool.NewSharedArray(wire.BytesOf(prompt)) // which copies them
 }
 
 func (g *Generation) append(token model.Token) {
@@ -433,6 +430,7 @@ func (o *Owner) unroute(g *Generation, ending record.Ending, leaves wire.Unbind,
 	g.in.Seal(&o.coder)
 	o.byID.Delete(g.id)
 	g.id, g.held, g.transcripts, leaves.Delivered = 0, 0, nil, g.in.Cursor
+	g.drafts = drafts{}
 	var standbys []uint32
 	isTurn := len(leaves.Keys) > 0 && !leaves.Preempted
 	// Backwards, so that all stages have the turn before the first tells other owners of it.
