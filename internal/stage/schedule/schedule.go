@@ -59,6 +59,8 @@ type scheduler struct {
 	promptsSince, rebuildsSince clock.Time
 	promptsTook, owedToPrompts  time.Duration
 
+	rebuildCrowd int // how many rebuilds waited when they became too many to be in time, or 0
+
 	run, export, load costModel
 	sizes             sizes
 	stretch           stretch
@@ -151,6 +153,7 @@ func (s *scheduler) Deadline(now clock.Time) clock.Time {
 }
 
 func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
+	s.reviewRebuilds(now)
 	switch {
 	case s.batchGoesNext(now):
 		s.fillBatch()
@@ -360,6 +363,8 @@ func (s *scheduler) rebuildOrder(v *holder.View) clock.Time {
 		return own
 	case isResumedPrompt(v) && !s.holder.ShortOfMemory():
 		return clock.Never/2 + max(v.WorkSince, v.SteppedAt) + maxOverdue
+	case v.Role == wire.Current && s.rebuildCrowd > 0:
+		return clock.Never/4 + s.crowdOrder(v, own)
 	case v.Role == wire.Current && (own < promisedWait || s.holder.ShortOfMemory()): // short ones then keep coming
 		return clock.Never/4 + v.WorkSince - own
 	}
