@@ -18,17 +18,17 @@ func (s *Session) announceName(now clock.Time) {
 func (s *Session) takeNewName(frame []byte, now clock.Time) {
 	t := s.table
 	var g greeting
-	t.codec.StartReading(frame)
-	if g.fields(&t.codec); t.codec.Err() != nil {
+	if g.read(&t.codec, frame); t.codec.Err() != nil {
 		s.disconnect(now)
 		return
 	}
-	s.noteName(g.from)
+	s.noteName(&g)
 	s.peer, s.provenUntil = g.from, 0
 }
 
-func (s *Session) noteName(peer Peer) {
-	if peer.Identity == s.peer.Identity {
+func (s *Session) noteName(g *greeting) {
+	peer := g.from
+	if s.disowned.peers = g.disowned; peer.Identity == s.peer.Identity {
 		return
 	}
 	s.provenUntil = 0 // a proof is for one name
