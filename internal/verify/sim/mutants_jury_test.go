@@ -53,9 +53,6 @@ var juryMutants = []policyMutant{
 	{"but not its own pause", "TestAStageThatOutlastsItsLeaseServesAgainAsANewInstance", []patch{
 		{"jury/guests.go", " && now < c.askingUntil", ""},
 	}},
-	{"stages join a guest together", "TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep", []patch{
-		{"jury/guests.go", "isMadeUp(host.Identity)", "false"},
-	}},
 	{"a voucher invites", "TestStagesThatLoseTheirJuryGoOnAtOnceIfAJurorDoes", []patch{
 		{"jury/court.go", "c.ridesOut(now)", "false"},
 	}},
@@ -64,9 +61,6 @@ var juryMutants = []policyMutant{
 	}},
 	{"following a holder to its guest's name", "TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep", []patch{
 		{"jury/court.go", "c.welcomeRenamed(now)", ""}, {"gateway/steer/view.go", "return !works || ", "return true || !works || "},
-	}},
-	{"a guest outlasts its old record", "TestRestartsOfMostGatewaysWithNoDirectoryRedoNoStep", []patch{
-		{"jury/guests.go", ", gaveUp: was.Identity", ""},
 	}},
 	{"the ride-out time", "TestAJuryExtendsALeaseForSixHoursAndNoLonger", []patch{
 		{"jury/tenure.go", "clock.Shorten(RideOut)", "RideOut"},
@@ -117,10 +111,19 @@ var juryMutants = []policyMutant{
 		{"jury/guests.go", "c.config.Stage.LeaveEpoch(now)", ""},
 	}},
 	{"until it has its name back", "TestAGuestDeliversItsOldResultsIfItsNameHadNoOtherHolder", []patch{
-		{"stage/holder/epochs.go", " && !b.old.forGood", " && false"},
+		{"stage/holder/epochs.go", "regained && !b.old.forGood", "regained && false"},
 	}},
 	{"results on their way are thrown away", "TestAResultThatIsStillOnItsWayDoesNotOutlastItsEpoch", []patch{
 		{"jury/guests.go", "c.links.Disown()", ""},
+	}},
+	{"a lost result is given up", "TestAStreamGoesOnOnceAGuestKnowsThatItsOldResultIsLost", []patch{
+		{"stage/holder/epochs.go", "b.old != nil && b.old.forGood && ", "false && "},
+	}},
+	{"a guest gives up its permits", "TestAGuestStartsNoStepUntilItsOwnerHasHeardOfIt", []patch{
+		{"stage/holder/epochs.go", "o.until = min(o.until, now)", "_ = o"},
+	}},
+	{"and those on their way", "TestAGuestStartsNoStepUntilItsOwnerHasHeardOfIt", []patch{
+		{"stage/holder/owners.go", "o.link.KnowsOfLoss()", "true"},
 	}},
 	{"a guest refills old outputs", "TestAGuestComputesOldOutputsAgainForANewReader", []patch{
 		{"stage/holder/epochs.go", "max(h.logStart(b), b.oldEnd())", "h.logStart(b)"},
