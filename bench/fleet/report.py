@@ -180,6 +180,8 @@ def main() -> None:
     loaders = roles["loader"]
     if not loaders or not all(loader.timeline for loader in loaders):
         sys.exit("a referee has not finished: checking tokens takes a while after the run")
+    if not all((loader.folder / "waits.tsv.gz").exists() for loader in loaders):
+        sys.exit("a load machine's waits.tsv.gz is missing, so its waits and refusals would count as none")
     plan = Plan(args.plan)
     events = plan.events(min(len(loader.timeline) for loader in loaders), args.seconds)
     streams(events, loaders)
