@@ -25,7 +25,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 | How rare interleavings are tested | [The simulator](simulator.md) |
 | How a step that ran twice would be noticed | [The record and its checker](checker.md) |
 | What a step costs, and why | [The cost of a step](cost-of-a-step.md) |
-| What limits 2,000 stages and 100,000 streams | [Where the time goes at full size](where-the-time-goes-2.md) |
+| What limits 2,000 stages and 100,000 streams | [Where the time goes at full size](where-the-time-goes-3.md) |
 
 All entries follow, by subject.
 
@@ -65,6 +65,7 @@ All entries follow, by subject.
 - [Seeing a large process exit at once](quick-exits.md)
 - [A fleet in which everything is late](a-late-fleet.md)
 - [A silent machine is one fact](silence-is-one-fact.md)
+- [Verdicts under a crowd](verdicts-under-a-crowd.md)
 - [A whole zone's loss: streams before copies](streams-before-copies.md)
 - [Work on a slow machine](slow-heirs.md)
 - [Leaving a slow machine](leaving-a-slow-machine.md)
@@ -100,6 +101,8 @@ All entries follow, by subject.
 - [Keeping batches under churn](batches-under-churn.md)
 - [Copies at the network's rate](copies-at-the-networks-rate.md)
 - [Standbys that keep level with a device](level-standbys.md)
+- [A kill in a long prompt](a-kill-in-a-long-prompt.md)
+- [What real sizes still miss](what-real-sizes-still-miss.md)
 - [Real sizes on separate machines](real-sizes-on-machines.md)
 - [The cost of a byte](cost-of-a-byte.md)
 - [A stream that waits after a loss keeps its place in line](a-victims-place-in-line.md)
@@ -129,7 +132,7 @@ All entries follow, by subject.
 - [Directory events as differences](directory-events.md)
 - [One deal of cells](one-deal-of-cells.md)
 - [A cold start under load](a-cold-start-under-load.md)
-- [What it would take to keep a guest from delivering its old epoch's results](results-of-an-old-epoch.md)
+- [Keeping a guest from delivering its old epoch's results](results-of-an-old-epoch.md)
 
 ## HTTP and resumes
 
@@ -221,6 +224,7 @@ All entries follow, by subject.
 - [2,000 stages and 100,000 streams](full-size-run.md)
 - [Where the time goes at full size: release ea9b975e](where-the-time-goes-ea9b975e.md)
 - [Where the time goes at full size: the second table](where-the-time-goes-2.md)
+- [Where the time goes at full size: the third table, and twice the load](where-the-time-goes-3.md)
 - [Figures of earlier commits](earlier-figures.md)
 - [The goals, and what was measured](last-measurements.md)
 - [What the missed goals are made of](tracing-the-misses.md)
