@@ -210,3 +210,7 @@ lint-alerts: ## Check and test the alert rules with promtool
 .PHONY: bench-directory
 bench-directory: ## Run 10,000 holders against a real directory, through churn and a leader's death
 	go run ./directory/etcd/internal/scale
+
+.PHONY: bench-restart
+bench-restart: ## Kill 2,084 nodes with their directory, start them again, and time their names
+	go run ./directory/etcd/internal/restart

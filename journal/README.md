@@ -132,6 +132,8 @@ All entries follow, by subject.
 - [Directory events as differences](directory-events.md)
 - [One deal of cells](one-deal-of-cells.md)
 - [A cold start under load](a-cold-start-under-load.md)
+- [A restart of everything](a-restart-of-everything.md)
+- [Cursors name their cells](cursors-name-their-cells.md)
 - [Keeping a guest from delivering its old epoch's results](results-of-an-old-epoch.md)
 
 ## HTTP and resumes

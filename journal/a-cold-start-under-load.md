@@ -30,7 +30,7 @@ With no visits at all, which is unsafe, three runs gave 44, 50 and 21%, with 500
 - **While stages pour in, a new gateway lists none, deals nothing and takes no first request.** Stages count as pouring in only while they come fast enough to make the fleet, or two cells, in a minute. So a trickle is used at once, which was the objection to the wait of cb4095a2. It costs a fleet with six gateways or 160 stages up to a second after its last stage.
 - **A proxy waits longer for a silent gateway while most gateways' pulses pause and come back.** See below.
 
-**What the first rule gives up.** A gateway may also have a holder in another cell because it borrows there, and a cursor does not say which. For five minutes after a deal has moved either of the two, the rest of that cell is no longer searched, unless the resuming gateway borrows there too. That matters only if the last gateway alone had lost its own stages, and had moved the stream once more since its last cursor. Its first move to such a cell was never found either. 1,200 seeds with cells show neither. A bit in the cursor would close both.
+**What the first rule gives up.** A gateway may also have a holder in another cell because it borrows there, and a cursor does not say which. For five minutes after a deal has moved either of the two, the rest of that cell is no longer searched, unless the resuming gateway borrows there too. That matters only if the last gateway alone had lost its own stages, and had moved the stream once more since its last cursor. Its first move to such a cell was never found either. 1,200 seeds with cells show neither. [Cursors now say what was borrowed.](cursors-name-their-cells.md)
 
 ## What failed on the way
 
@@ -79,7 +79,7 @@ a66b53b0 still failed here: 2,000 stages, 84 gateways and the members were kille
 3. Gateways served as guests after 3 s, from their saved views. All stages in those were dead, so each borrowed one more cell a second. They had over 2,000 links within 13 s.
 4. They refused 2,000 to 4,000 resumes a second each, after parsing and hashing them. Their pulses fell silent, and proxies cut and resent 3.7 million times.
 
-Two causes are removed. A process that waits for a reserved name only reads. A gateway borrows no further while more than 320 of its holders have never answered: in a test it listed all 2,000, and now under 600. **Neither has been tried at full size.** The fourth has [a budget](#a-budget-for-resumes) now.
+Two causes are removed. A process that waits for a reserved name only reads. A gateway borrows no further while more than 320 of its holders have never answered: in a test it listed all 2,000, and now under 600. **Neither has been tried at full size.** The fourth has [a budget](#a-budget-for-resumes) now. [More causes were found later.](a-restart-of-everything.md)
 
 **What else is left.** A resume from a gateway that has yet to publish its first cell, as a guest cannot, and whose state has moved, still lists the whole fleet. At least one gateway did so in two of the four good runs. Only that resume's questions go there.
 
@@ -108,3 +108,25 @@ The 0.6 s is the longest pause and one token's time. It is the worst of four cas
 | Later searches ask only three gateways | They might never reach the one that accepts |
 
 **What is left.** First searches still cost a try for each stream and gateway, once. That is cheap while gateways are down, and not if they are up and refuse. A gateway still parses a resume before it refuses it. With 84 gateways a pool earns five searches a second, so a stream can wait long behind many that are refused for reasons of their own, in its line or in many others.
+
+## Measured again
+
+Three seeds on a shared host, with the code of [the later fixes](a-restart-of-everything.md). The shares are of the last 10 s, by the true times. The script says 100 to 109%, since its rows were 5 s apart.
+
+| | Three runs |
+| --- | --- |
+| Of the wanted tokens | 76%; 87%; 83% |
+| Lost leases | None |
+| The most links of a gateway | 1,040; 223; 1,047 |
+
+So the goal of 90% is still missed, and some resume still makes one gateway list the fleet. That was not traced. A cursor from the deal of one cell would do it, and so would a relayed try with no cursor whose gateway has yet to publish.
+
+**With CPU withheld** by a busy process on every core, in pauses of 10 ms, the last row had 89% and 20% of the tokens with a quarter withheld, and 44% with 35%. All three were still rising. It is no longer the old collapse: the median gateway had under 210 links, none lost its lease, and there were under 250 resumes. The stages' cores were full, and the engines had only 14 to 15% of them. The rest was reading, writing and waking for small messages, so the first 3,000 prompts took 30 s.
+
+The guess was heartbeats, since 64 machines each believe that they have all 20 cores. A run with `--permit 1s` was no better (2%, and one lost lease), but other work was busy on the host then. The next guess is untested: a prompt's slice is sized by calls' wall time, so a stage that is preempted sends more and smaller slices.
+
+## Twice the load
+
+By arithmetic, 200,000 streams are 5,000 of a proxy's 8,881 places for one key, 2,400 of a gateway's 20,000 generations, and about 150 MB of a stage's 1 GiB. Two runs on one host refused nothing. One gave 24 stages the target's cores and 2,400 streams, and they were 54% busy, where the room for a zone begins at 67%. The other put 5,000 streams of a cheap model through one proxy, with 20,000 descriptors.
+
+At full size the fleet carried 200,000, and no fixed limit refused. But proxies took healthy gateways for silent there, and gateways that were behind with the resumes refused 98 requests.

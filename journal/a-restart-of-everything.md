@@ -55,3 +55,9 @@ A stage rebuilt the longest stream first, which is right while all can be in tim
 In the simulator, 120 streams took 16 s to rebuild. After 6 s they made 1,550 steps a second in place of 970, and after 11 s 3,720 in place of 2,380. The last stream waited about 1 s longer.
 
 **What is left.** A stream whose rebuild waits 30 s at the stages still fails as `stalled`. New prompts wait [as before](overload-costs-the-excess.md#repairs-after-a-mass-restart).
+
+## At full size
+
+One run of 32408731 on the machines of the first. **No request failed,** where 92,319 had. The tokens were back at 90% 31 s after the start, so the goal of 30 s is just missed. The last stream waited 37 s, and 2,775 new requests were refused.
+
+Stages had names after 9.8 / 11.4 / 11.7 s (half, 90%, all), and gateways took the resumes within 2 s of the last. The rest is rebuilding. So the names still take half of what could be saved, and a stage's proof of its predecessor's exit is the next thing to build. The busiest gateway had 2,200 streams where 1,200 is even. Gateways that served from their saved views had up to 862 links until the directory's view came.

@@ -43,6 +43,16 @@ In the simulator, with seven gateways that come 20, 100 or 300 ms apart, a stage
 
 So renewals do not seem to wait behind batches. The reads that keep no place let about three times as much of the flood in, and that takes the members' CPU. Giving them a place again would slow a cold start, by an amount that was not measured, so nothing has changed. Alone on a host, three runs left 0.47 to 0.82 s.
 
+**A second look.** Two copies on each pair of cores lose a lease in half of their runs or more. Commits then take 150 to 500 ms, and a renewal waited for the batch before its own, so two renewals could outlast a lease. Batches no longer wait for each other.
+
+| The members | Runs that kept their leases | As they were, at the same time |
+| --- | --- | --- |
+| The gate shuts while a commit is over 160 ms late (563f6e5d) | 2 of 4 | 1 of 4 |
+| It shuts during every commit, for at most half of the time (12777497) | 7 of 16 | 9 of 16 |
+| **Up to four commits at once** (kept) | 4 of 8 | 1 of 8 |
+
+That is weak evidence: two of those four runs served next to none of the flood. The fault stays open. Holders whose renewal is slow also dial the other members, which were about 100 more handshakes within 2 s, and those pass no gate.
+
 ## Readiness
 
 Until a gateway had approved of it, a stage asked all gateways of its version at each probe: by arithmetic, 168,000 connections for one round at full size. The fleet's harness probes no stage, so no run showed it, but Kubernetes does every 2 s. A stage now asks those that have a link with it, or with none three of each cell.

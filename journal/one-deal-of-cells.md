@@ -32,7 +32,7 @@ A deal starts from the last one. Of 20 machines that joined 125 in turn, the med
 
 ## After a restart of everything
 
-A resume whose state has moved looks in its last gateway's cell. A gateway that had never seen that one looked in all cells, and after a restart of all gateways that is every resume. So the deal also has the series and the cell of each recent gateway, which the oldest enters once the fleet is still. The cell could have gone in the cursor, but gateways of the last release must read those during an upgrade. A gateway that ends within about 10 s of its start, or of a deal that moved others, is still unknown.
+A resume whose state has moved looks in its last gateway's cell. A gateway that had never seen that one looked in all cells, and after a restart of all gateways that is every resume. So the deal also has the series and the cell of each recent gateway, which the oldest enters once the fleet is still. The cell could have gone in the cursor, but gateways of the last release must read those during an upgrade. A gateway that ends within about 10 s of its start, or of a deal that moved others, is still unknown. [Cursors have since replaced that list.](cursors-name-their-cells.md)
 
 A gateway that had lost all its stages borrowed from one more cell every 20 ms, though those were empty too. When the stages came back together it listed all of them: 48 of 48 in the simulator. It now borrows only what a cell had at its last look, and lists at most 12. Skipping the empty cells alone gave 15, since one early stage in a far cell opened all those before it.
 
