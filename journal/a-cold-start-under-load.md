@@ -118,6 +118,7 @@ Three seeds on a shared host, with the code of [the later fixes](a-restart-of-ev
 | Of the wanted tokens | 76%; 87%; 83% |
 | Lost leases | None |
 | The most links of a gateway | 1,040; 223; 1,047 |
+| With no load, seconds until all gateways were ready | 9.8; 8.3; 10.4 |
 
 So the goal of 90% is still missed, and some resume still makes one gateway list the fleet. That was not traced. A cursor from the deal of one cell would do it, and so would a relayed try with no cursor whose gateway has yet to publish.
 
