@@ -46,3 +46,23 @@ A stage has two threads where there are two cores for each stage of a replica. T
 ## `large-prompts` and the cost of a byte
 
 Its power loss cost 589 and **938** ms, of 800. The median token there waits 240 ms with no fault, and the slowest 1% over 400. Nothing was changed for it, or for [the bytes that a core moves](cost-of-a-byte.md).
+
+## New seeds on a busy host
+
+These ran on 15de891f, two or three side by side, on a host that had other work and whose memory had not been touched. All but the last two have delay on the cables.
+
+| | Goal | Measured |
+| --- | --- | --- |
+| `second-loss`, ms | 600 | 153; 166; 102 |
+| `nearly-full`, ms. No interactive request was refused | 1,000 | 707; 626 |
+| `shared-prefix`, with no refusal: a kill, ms | 500 | 301 |
+| A kill in a prompt of 130,000: the first stage; the last, s | 1.1 | **1.26**; 0.04 |
+| `large-copy` with two threads, s | 2 | **2.28** |
+| A lone prefill with its copy, against one with none | 1.15 | **1.55**; 1.01; **1.86** |
+| The same, of 7200ea92 | | **1.37; 1.51** |
+| 40 KiB activations and 1 KiB of state: a kill; a freeze; a replica, ms | | 172; 362; 325 |
+| A prompt of a million positions, with a stage killed in it and a replica after it | | The first token took 13.7 s, and no token waited over 108 ms |
+
+The lone prefill fills 4 GB of new pages, so it depends on what else its cores do. It has not been run on quiet cores since 10bb6c4f. Thin cables were only simulated.
+
+The run with 40 KiB was also played at the lowest priority, under a load of 125. Its stages then fell silent for up to 1.1 s at a time, and one stream waited 6.3 s.
