@@ -39,3 +39,5 @@ That fits one mechanism, though no counter showed it. Two slow samples on any li
 | **A window grows again once its flights have carried 1 MiB and met no queue** | Under 1 s | Yes |
 
 The waits of about 4 s in the zone's loss were double losses: a false verdict on the stalled machine came 0.2 s after it.
+
+The plan has not been run again with that change.
