@@ -27,3 +27,12 @@ A kernel accepts connections through all of those, so the patches are gone. The 
 ## Figures
 
 A lost machine's streams were taken after 120 to 240 ms. In nine of ten runs of `zone-with-proxies`, with 0.1% of packets lost, no sound gateway was left for silence. It happened once in the tenth, whose host withheld much of the CPU. Nine of those runs had the first version of the knock. [The rest of the wait](streams-before-copies.md) is the gateways' CPU. A host that stops a whole machine for over 150 ms still looks like a loss of power.
+
+## Kernels are late too
+
+At full size, proxies took thousands of streams for silence with no fault, and tens of thousands at twice the load. By their logs, over nine in ten went by the knock, before the pulse had been silent for 350 ms. In 35 s at twice the load:
+
+- Six gateways lost four fifths of them, most to nearly all 40 proxies. Their hosts withheld 16 to 44% of the CPU, and the guests' network runs on those cores.
+- One proxy took a quarter, from 48 gateways. Its host withheld 36%, and it resent 1,300 packets a second. So a proxy does take its own network's delays for its gateways' silence, while any other gateway still answers.
+
+A machine that has missed both knocks of a tick and then answered is now judged by its pulse alone for 30 s. If it is really lost in that time, its streams wait 350 to 400 ms, and not 200. Of the logged streams, 38%, 87% and 44% in three stretches were taken within 30 s of an earlier cut by the same proxy at the same gateway. Shorter misses count too, and were not logged. This has run only against a fake clock, and a machine's first long stop still looks like its loss.

@@ -45,6 +45,8 @@ Two cells on separate machines lost a zone twice before these changes and twice 
 
 No healthy stage was given up in that second run.
 
+At full size, the first moves then came after 220 / 293 / 568 ms, and no healthy stage was given up until everything was killed. One gateway, whose host withheld 38% of its CPU, gave some of the zone's stages up after 0.25 s, and the rest only after 1.3 s. Those waited last for witnesses. Why was not traced.
+
 **Gateways do not share verdicts.** After these changes, every surviving gateway's first verdict came 130 to 180 ms after the loss, and a permit is 120. Another's word could save a part of the rest at most. It would need a new message, and a proof that both are on the same side of a cut. That was argued, and not built.
 
 ## A lone machine
@@ -75,6 +77,22 @@ Two more delays showed in traces.
 | Copies fill a link of 1, 4 and 10 Mbit/s; prompts one of 2 | 32, 2, 1; 2 | 34, 0, 0; 1 |
 
 A pause of 160 to 180 ms on a calm host used to be borne, and now costs the machine its work.
+
+## Heartbeats by machine
+
+They were not built. A permit is a promise to one process, so only the reports could be shared, and the permits would still go to each. Ten times the permit bounds what any such scheme could save: on one host, with 72 stages and 2,400 streams, a step then took 58 and 62 µs of CPU, against 66 and 68. The simulator counts one report for 44 steps in a cell of the target fleet, where a step costs twice that CPU, so the bound there should be about a twentieth. By the same count, reports and permits are 1,500 of a stage machine's 60,000 segments a second, before TCP's acknowledgements.
+
+## The one-host goals
+
+These are single runs, shortened, on a host that other work kept busy. A quiet one was not to be had.
+
+| Workload | Worst extra wait, ms | Goal | Where the time goes |
+| --- | --- | --- | --- |
+| `machines-lost` with 4,500 streams, cores 78% busy: a power loss; a freeze | **431; 683** | 300 | Twelve stages share a core, so a machine that serves five gateways has permits of 480 ms. Where it served one, verdicts took 200 to 240 ms, for its record of pauses, and the takeover 190 |
+| The same with half those permits, 89% busy | **807; 632** | 300 | So that was not kept |
+| `zone-loss`, 96% busy: a power loss; a cut | **496; 569** | 450 | Not traced. The simulator, at 42% busy, had 300 before these changes |
+| A frozen worker in `bench/serving`, six runs | **225 to 251** | 180 | 40 ms since the last token, 150 to 160 for a machine that may be pausing, and 40 to make the token again. With the permit alone it would be 200 |
+| `lossy-cell` in the simulator, six seeds, at 0.1% and 0.5% loss | 255 to 300; 284 to 461 | 500 | |
 
 ## What failed
 

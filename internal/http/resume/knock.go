@@ -24,6 +24,9 @@ const (
 	knocksPerTick = 2
 	// A knock waits for knockPatience, so that it ends within a tick, or for knockTrips round trips if that is longer.
 	knockPatience, knockTrips = tick * 4 / 5, 3
+	// A machine that has missed knocks and come back is judged by its pulse alone for missMemory. Its host or ours
+	// withholds CPU, which holds up a kernel's packets too, and will do so again.
+	missMemory = 30 * time.Second
 )
 
 // errNoAnswer is the only outcome of a knock that counts against a machine. A refusal is an answer, and other failures are our own.
@@ -36,8 +39,9 @@ type machine struct {
 	roundTrip time.Duration // of the quickest dial
 
 	// The rest is guarded by the watch's lock.
-	quiet  time.Duration // since the last beat, or the last answer to a knock
-	knocks *knocks       // since then, or nil
+	quiet   time.Duration // since the last beat, or the last answer to a knock
+	knocks  *knocks       // since then, or nil
+	excused time.Duration // what is left of missMemory
 }
 
 // knocks counts those that have no outcome yet, and those that had no answer.
@@ -57,7 +61,12 @@ func (m *machine) path() (address string, roundTrip time.Duration) {
 	return m.address, m.roundTrip
 }
 
-func (m *machine) noteAnswer() { m.quiet, m.knocks = 0, nil }
+func (m *machine) noteAnswer() {
+	if m.inDoubt() && m.quiet < pulseTimeout { // after longer, it was lost indeed
+		m.excused = missMemory
+	}
+	m.quiet, m.knocks = 0, nil
+}
 
 // answers is [gateway.alive] for the machine.
 func (m *machine) answers() bool { return m.quiet <= 2*tick }
@@ -70,6 +79,7 @@ func (m *machine) inDoubt() bool { return m.knocks != nil && m.knocks.missed >= 
 // gateway's machine answers, or we may be the one that is cut off.
 func (w *watch) knock(g *gateway, inTouch bool) (lost bool) {
 	m := &g.machine
+	m.excused = max(m.excused-tick, 0)
 	if !inTouch {
 		m.knocks = nil
 	}
@@ -80,7 +90,7 @@ func (w *watch) knock(g *gateway, inTouch bool) (lost bool) {
 	if m.knocks != nil && m.knocks.open > 0 { // the path is long, or we are short of CPU
 		return false
 	}
-	lost = m.inDoubt() && m.quiet >= w.lossTime()
+	lost = m.inDoubt() && m.quiet >= w.lossTime() && m.excused == 0
 	counts := cmp.Or(m.knocks, &knocks{})
 	if inTouch {
 		m.knocks = counts
@@ -147,5 +157,5 @@ func isDialling(socket syscall.RawConn) (dialling bool) {
 }
 
 // lossTime is the least silence after which a machine counts as lost. In ticks, it is 150 to 200 ms by default.
-// No shortage of CPU keeps a kernel from answering, so it does not grow with strain.
+// No busy process keeps its kernel from answering, so it does not grow with strain.
 func (w *watch) lossTime() time.Duration { return (w.calmFreeze() * 4 / 7).Truncate(tick) }

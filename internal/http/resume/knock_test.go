@@ -157,3 +157,30 @@ func TestAKnockThatIsDroppedIsAMiss(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// A host that withholds CPU holds its machine's packets up, or ours, again and again.
+func TestAMachineThatHasMissedKnocksAndComeBackIsNotTakenForLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, _, s := onMachines(t, 2*ms)
+		time.AfterFunc(195*ms, a.unplug)
+		time.AfterFunc(345*ms, a.plugIn)
+		time.AfterFunc(495*ms, a.unplug)
+		time.AfterFunc(775*ms, a.plugIn)
+		wantWhole(t, s, 0)
+	})
+}
+
+func TestAMachineThatHasMissedKnocksIsStillLeftWhenItIsLost(t *testing.T) {
+	for since, want := range map[time.Duration][2]time.Duration{0: {210 * ms, 410 * ms}, missMemory: {100 * ms, 210 * ms}} {
+		synctest.Test(t, func(t *testing.T) {
+			a, b, first := onMachines(t, 2*ms)
+			time.AfterFunc(195*ms, a.unplug)
+			time.AfterFunc(345*ms, a.plugIn)
+			wantWhole(t, first, 0)
+			time.Sleep(since)
+			s := openAt(t, first.pool, b.fake)
+			time.AfterFunc(495*ms, a.unplug)
+			wantBetween(t, wantWhole(t, s, 1)-2*a.gap, want[0], want[1])
+		})
+	}
+}
