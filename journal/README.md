@@ -67,6 +67,7 @@ All entries follow, by subject.
 - [A silent machine is one fact](silence-is-one-fact.md)
 - [Verdicts under a crowd](verdicts-under-a-crowd.md)
 - [A whole zone's loss: streams before copies](streams-before-copies.md)
+- [What a zone's crowd of resumes costs](a-zones-crowd.md)
 - [Work on a slow machine](slow-heirs.md)
 - [Leaving a slow machine](leaving-a-slow-machine.md)
 - [Telling a frozen engine from a slow one](frozen-engines.md)

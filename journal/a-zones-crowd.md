@@ -73,3 +73,43 @@ The first guess was that the stages had no part in the tail. Their lag was zero 
 - That the lock was the whole limit. Without the homes, `zone-crowd` held it for 134 ms of the 600 after the loss, and the rate on separate machines only doubled. The gateway's machine is then full: about 0.5 ms for each resume, its own streams' tokens and failovers, and a network that uses its cores.
 - That the proxies' turns were the limit on the 32-core host. A trace showed 3.5 of the gateway's 4 threads running.
 - A first workload had a model so cheap that nothing got a standby, and measured rebuilds.
+
+## All together
+
+On a 32-core guest, at 981b5129. † marks a run in which the host withheld much CPU, or stages were over 60% busy before the fault. The runs before were not in turn with these.
+
+| Worst extra wait, ms | Goal | Before | After |
+| --- | --: | --- | --- |
+| `zone-crowd`, seeds 2 to 4 (before: 1 to 3, at 7200ea92) | 600 | 5,730†; 760; 777 | 2,272†; 666; 667 |
+| Its last resume is accepted at | | 2,497†; 450; 457 | 351†; 370; 369 |
+| `zone-with-proxies`, seeds 1401 to 1403: the zone | 600 | 550; 443; 522 | 671†; 577†; 513† |
+| A gateway machine | 400 | 294; 292; 335 | 434†; 335†; 356† |
+
+`zone-with-proxies` was not run again on a quiet host, so a cost there is not ruled out. Its first tokens after the zone's loss took 2,735, 2,848 and 1,683 ms at p99, against a goal of 2,000.
+
+On separate machines (`two-cells.sh`), before the last two changes, a zone's loss cost the last stream 857 and 614 ms, and the 1,000th from last 667 and 464. The first is the loss in which a cell had three of its seven gateways in that zone. Those runs also have quicker verdicts, and proxies that spread a crowd. The deal does give each cell its share of every zone's gateways, but seven do not divide by three. With six or nine to a cell, no survivor would get more than half as many streams again.
+
+## At full size
+
+One run of 32408731, with other changes beside these. [M] is measured, and [I] inferred. The zone cost the last stream 2,173 ms, and the 1,000th from last 1,466.
+
+The median gateway had accepted 90% of its resumes after 393 ms, and given those their tokens after 621. The busiest took 1,570 at about 3,200 a second. A surviving stage took over 68 to 136 streams, from the tenth percentile to the ninetieth, where it had been 38 to 146 [M].
+
+**One gateway had 971 of the worst 1,000 waits.**
+
+- Its host withheld 38% of its CPU. About 1,090 of its 1,250 streams ran on six replicas of the lost zone, since a gateway keeps to few replicas. It got 663 resumes besides [M].
+- Its first verdicts came after 210 to 320 ms of silence, as elsewhere, and it had given all 24 stages up by its half-second's metrics. Its 4,400 moves then lasted until 1,345 ms [M].
+- The report's "1.3 s for witnesses" is no first verdict. A move records its holder's *latest* silence, and 16 of the stages were judged again and again until then [M]. That happens when witnesses do not confirm a verdict for resumes in time [I].
+- **Its streams all had their next token at about 1,570 ms, whether they had moved at 400 or at 1,300** [M]. So they did not wait for their moves, or for stages. That fits `Owner.Withhold`, which keeps all inputs back while a gateway is outnumbered or its lease runs out [I]. It had lost most of the machines that it used, and the directory had lost a member while the others' hosts withheld half of their CPU. Nothing records which of the two it was.
+
+The next step is to name withheld input among a wait's causes, and to keep a move's first verdict. If the cause is the count of machines, a zone that witnesses have missed should not count against the gateway.
+
+The very last streams were resumes at another gateway, whose host withheld 47%. Its verdicts came after 570 to 710 ms, and a few of its resumes then waited up to 1.7 s [M]. Why was not traced.
+
+## What stands in the way
+
+**10,000 resumes a second is missed.** On separate machines a busy gateway accepts 1,600 to 3,300. `BenchmarkACrowdOfResumes`, which loses no stage, gives 4,400 before and 4,500 after with 32 threads, in one run each. So the savings outside the lock do not show while cores are free. By inference the limit is then the lock, at about 220 µs for each resume with its search, its answers and its first tokens. That profile is flat: accepting is under a third of it.
+
+**A request's time under the lock is not level.** `BenchmarkLevel` gives 29, 39 and 49 µs with 160, 2,000 and 10,000 stages, and a resume 100, 135 and 130. A new request asks one gateway of every cell whether it has the prefix. Ending that needs an index of prefixes that is divided among the gateways, or a bound on the cells asked, which would lose cached prefixes.
+
+**`short-requests`** gave 68% and 80% of its steps at 8,000 requests a second, against a goal of 90%. Nothing here was aimed at it.
