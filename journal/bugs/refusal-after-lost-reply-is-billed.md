@@ -17,3 +17,7 @@ It now waits only if one of the gateways that it tried has a pulse.
 **Cost.** In an overload, a request whose gateway is lost before it answers waits for room, where it was refused.
 
 **Tests.** `TestALostReplyAndARefusalCauseNoSecondBillAtAnotherProxy` was the known issue's. `TestARequestThatMayBeBilledIsNotRefusedHoweverLongGatewaysAreFull` has an overload that lasts.
+
+## A dead gateway's silence proves nothing
+
+That rule has a cost: a request that only waited in a lost gateway's queue gets 502 after 30 s, and not 429. Commit eca213c6 let the proxy refuse a request whose gateway had died without answering, on the guess that a gateway answers as soon as it accepts. It gave those requests 429 in 1.2 s. But an answer can be lost on its way. A model tester had a gateway bill a request and die before its reply arrived, and the retry at another proxy was billed again in 30 runs of 30. The rule was taken out, and `proxy/billing_death_test.go` keeps the case. A safe rule needs the gateway's word that a request is only queued, and the proxy's consent before it is accepted.

@@ -44,14 +44,14 @@ type search struct {
 	confined bool
 
 	tried    []*gateway
-	lacking  []*gateway    // they answered that they do not have the model
-	unable   bool          // some gateway said that it can serve nobody
-	refused  bool          // for load
-	rejected bool          // by some gateway, whatever the others said
-	mute     int           // gateways that said that their tokenizer is lost
-	strays   int           // tries that may have been accepted, or may yet be
-	sent     []*connection // those that got as far as a connection
-	answer   error         // the one that says most so far
+	lacking  []*gateway // they answered that they do not have the model
+	unable   bool       // some gateway said that it can serve nobody
+	refused  bool       // for load
+	rejected bool       // by some gateway, whatever the others said
+	mute     int        // gateways that said that their tokenizer is lost
+	strays   int        // tries that may have been accepted, or may yet be
+	sent     bool       // one of those got as far as a connection
+	answer   error      // the one that says most so far
 }
 
 // newSearch takes the connection that was lost, if the request is a resume.
@@ -188,9 +188,7 @@ func (s *search) send(ctx context.Context) (*connection, error) {
 		}
 		if kind := classify(err); kind == unanswered || kind == failed { // only a refusal shows that nothing ran
 			s.noteStray(c)
-			if wasSent(err) {
-				s.sent = append(s.sent, c)
-			}
+			s.sent = s.sent || wasSent(err)
 		}
 		if final := s.note(c.gateway, err); final {
 			return nil, err

@@ -3,10 +3,8 @@ package resume
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -97,7 +95,6 @@ type gateway struct {
 	hangUpPulse    context.CancelCauseFunc
 	shunnedUntil   time.Duration
 	retired        bool
-	died           bool // its address refuses connections, and it had not been silent before
 	connections    map[*connection]struct{}
 }
 
@@ -136,7 +133,6 @@ func (w *watch) add(t target, ip string) {
 func (w *watch) learn(g *gateway, now state, b beat, cause error) {
 	w.mu.Lock()
 	before := g.state
-	g.died = errors.Is(cause, syscall.ECONNREFUSED) && (g.died || g.quiet <= deathShows)
 	if b.Ready && !g.beat.Ready {
 		close(w.recovered)
 		w.recovered = make(chan struct{})

@@ -300,8 +300,8 @@ func (s *Stream) connect(lost *connection) error {
 		s.watch.noteVerdict(&request, err)
 	}
 	s.strays += pass.strays
-	s.mayBeBilled = s.mayBeBilled || len(pass.sent) > 0
-	s.inDoubt = s.inDoubt || err != nil && pass.leavesDoubt(s.ctx, err)
+	s.mayBeBilled = s.mayBeBilled || pass.sent
+	s.inDoubt = s.inDoubt || err != nil && pass.leavesDoubt(err)
 	if err != nil {
 		// A gateway of an earlier release may take the text.
 		s.prompt.whole = s.prompt.whole && !pass.rejected

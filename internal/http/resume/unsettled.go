@@ -1,13 +1,11 @@
 package resume
 
 import (
-	"context"
 	"errors"
 	"net"
 	"slices"
 	"sync"
 	"syscall"
-	"time"
 
 	"fernhollow.example/baton/internal/base/ticket"
 )
@@ -32,33 +30,11 @@ func (s *Stream) begin() error {
 }
 
 // leavesDoubt reports whether a search that has failed may have left a try running. Gateways that are all down run none.
-func (s *search) leavesDoubt(ctx context.Context, answer error) bool {
+func (s *search) leavesDoubt(answer error) bool {
 	s.mu.Lock()
-	someBeat := slices.ContainsFunc(s.tried, func(g *gateway) bool { return g.state == beating })
-	s.mu.Unlock()
-	mayRun := func(c *connection) bool { return !s.diedUnanswered(ctx, c) }
-	return someBeat && classify(answer) != rejected && slices.ContainsFunc(s.sent, mayRun)
-}
-
-// deathShows is how long after the end of one connection a dead gateway's pulse may take to be refused.
-const deathShows = redialGap + 3*tick
-
-// diedUnanswered reports whether a try ended with its gateway's process, which could be heard until then. A gateway
-// answers as soon as it accepts, so the try had got no further than its queue. One that fell silent may have done anything.
-func (w *watch) diedUnanswered(ctx context.Context, c *connection) bool {
-	if c.answered.Load() || errors.Is(context.Cause(c.ctx), errSilent) {
-		return false
-	}
-	for waited := time.Duration(0); ctx.Err() == nil; waited += tick {
-		w.mu.Lock()
-		died := c.gateway.died
-		w.mu.Unlock()
-		if died || waited >= deathShows {
-			return died
-		}
-		sleep(ctx, tick, nil)
-	}
-	return false
+	defer s.mu.Unlock()
+	beats := func(g *gateway) bool { return g.state == beating }
+	return s.sent && classify(answer) != rejected && slices.ContainsFunc(s.tried, beats)
 }
 
 // maxUnsettled bounds the tickets that are kept. Past it, half of them are forgotten.

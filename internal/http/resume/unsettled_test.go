@@ -9,7 +9,7 @@ import (
 )
 
 // afterQueue has a request wait in one full gateway's queue, beside another that is full. It returns how the request ends if that one is then hit.
-func afterQueue(t *testing.T, hit func(*fake)) (took time.Duration, err error) {
+func afterQueue(t *testing.T, hit func(*fake)) error {
 	t.Helper()
 	queueing, full := newFake(), newFake()
 	full.refuse(http.StatusTooManyRequests, "overloaded")
@@ -18,29 +18,19 @@ func afterQueue(t *testing.T, hit func(*fake)) (took time.Duration, err error) {
 	p := newPoolWith(t, all, Config{})
 	queueing.with(func() { queueing.queuesUntil = lost })
 	time.AfterFunc(time.Second, func() { hit(queueing); time.Sleep(ms); close(lost) })
-	began := time.Now()
-	_, err = tryOpen(t, p)
-	return time.Since(began), err
+	_, err := tryOpen(t, p)
+	return err
 }
 
-func TestARequestWhoseGatewayDiesBeforeAnsweringIsRefusedByTheOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		took, err := afterQueue(t, (*fake).kill)
-		if reply, ok := err.(*Reply); !ok || reply.Status != http.StatusTooManyRequests { //nolint:errorlint // a LostError wraps one too
-			t.Errorf("got %v", err)
-		}
-		wantBetween(t, took, time.Second, time.Second+deathShows)
-	})
-}
-
-func TestARequestThatALivingOrSilentGatewayMayHaveAcceptedIsNotRefused(t *testing.T) {
+func TestARequestThatAGatewayMayHaveAcceptedIsNotRefused(t *testing.T) {
 	for name, hit := range map[string]func(*fake){
 		"only its connection breaks":  func(f *fake) { f.refuse(http.StatusTooManyRequests, "overloaded") },
+		"it dies":                     (*fake).kill,
 		"it is silent before it dies": func(f *fake) { f.hold(true, time.Minute); time.Sleep(300 * ms); f.kill() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				if _, err := afterQueue(t, hit); !errors.As(err, new(*LostError)) {
+				if err := afterQueue(t, hit); !errors.As(err, new(*LostError)) {
 					t.Errorf("got %v", err)
 				}
 			})

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Two gateways behind a proxy are full. Ten requests wait for room, and then one gateway freezes. Neither had accepted any of them.
-# Right: each is refused with 429 within 10 s. CONTROL=1 has no queue. With HIT=KILL the gateway dies instead, which is handled rightly.
+# Right: each is refused with 429 within 10 s. CONTROL=1 has no queue. With HIT=KILL the gateway dies instead.
 . "$(dirname "$0")/lib.sh"
 begin
 export BATON_STAGES=1 BATON_WORK=1 BATON_STEP_DELAY=100ms BATON_MAX_GENERATIONS=2

@@ -8,8 +8,6 @@ import (
 	"net/url"
 	"sync/atomic"
 	"testing"
-
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // billsAfterDeath has a gateway complete a request, and die before its reply arrives. The other gateway is full just then.
@@ -60,5 +58,7 @@ func billsAfterDeath(t *testing.T) error {
 }
 
 func TestAGatewayThatDiesWithItsReplyCausesNoSecondBill(t *testing.T) {
-	known.Fails(t, "refusal-after-death-is-billed", billsAfterDeath(t))
+	if err := billsAfterDeath(t); err != nil {
+		t.Error(err)
+	}
 }
