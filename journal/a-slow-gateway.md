@@ -85,7 +85,7 @@ At full size (32408731, without the limit of 64), hosts withheld more than befor
 
 ## A request in a dead gateway's queue
 
-The proxy took a try that got no answer as perhaps billed, and so never refused it. With a queue, many tries wait unanswered. A gateway answers as soon as it accepts. So if its pulse was on time, and its address then refuses connections, the try had got no further than the queue. Ten such requests now get 429 within 1.2 s, where seven had 502 after 30.
+The proxy took a try that got no answer as perhaps billed, and so never refused it. With a queue, many tries wait unanswered. A gateway answers as soon as it accepts. So if its pulse was on time, and its address then refuses connections, the try had got no further than the queue. Ten such requests then got 429 within 1.2 s, where seven had 502 after 30. That guess was wrong, since an answer can be lost, and [the rule was taken out](bugs/refusal-after-lost-reply-is-billed.md).
 
 A gateway that falls silent may go on and accept them, so that case remains. Its word that a request is "only queued" would be out of date by then. Asking the stages would settle it, but a full gateway makes no such search.
 

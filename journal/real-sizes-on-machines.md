@@ -40,4 +40,12 @@ That fits one mechanism, though no counter showed it. Two slow samples on any li
 
 The waits of about 4 s in the zone's loss were double losses: a false verdict on the stalled machine came 0.2 s after it.
 
-The plan has not been run again with that change.
+## The second run
+
+One run of 970460e0, with that change, on other guests and seed 79. Nothing was refused or failed.
+
+| Event | None | A machine is killed | Loses power | Freezes | A zone loses power | A machine drains | Twice the streams |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| The last stream's extra wait, ms | 646 | 832 | 1,182 | 1,008 | 1,054 | 1,227 | 1,233 |
+
+Returns cost 755 to 1,134 ms. Hosts withheld at most 12% of a stage machine's CPU at the start of the calm, and 17% at the zone's loss. So these machines may never have stalled as the first run's did, and the run does not prove the fix.
