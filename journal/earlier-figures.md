@@ -241,3 +241,148 @@ This is the third of three runs: 84e2a07b with 84 gateways, on 252 guests whose 
 By time and count, the refusals match two gateways whose hosts withheld over half of their CPU.
 
 The earlier runs had two gateways to a machine, and no request failed in them either. In the first (efb7c4e8), the zone's loss cost **1,342** ms, and a bug that is now fixed made the directory's loss cost **1,844** ms and **2,632** refusals. The second (4f6cc067) was far worse from before any fault, with waits of up to **13,801** ms and **16,545** refusals. The probable but unproven cause is that hosts withheld 3 to 35% of its gateways' CPU (median 14%), against 1 to 2% on two machines sampled in the first. Needless moves at the directory's loss fell from 121,814 to about 5,500, and then to 212. `journal/full-size-run.md` has all three.
+
+## From 198eceef to 981b5129
+
+These tables are as the manual had them before it kept only the newest figure of each workload.
+
+Each figure names its commit. 46436821 has most of the fixes since release 95bd87c2. Those two ran in turn on seed 811, with all tokens checked in the first run and one request in ten afterwards (`journal/cost-of-the-fixes.md`). The other commits are older. 4184008 is the release before 95bd87c2, and 24fc50b the first version. All ran on 32-core AMD EPYC guests, where machines are network namespaces. In those, the later commits kept every promise and refused nothing, except as noted. All of 198eceef's and `real-bytes`' tokens were checked, and those of one request in ten for c464683f.
+
+Worst waits can differ fourfold between seeds. † marks a run in which the guest's host withheld CPU. `journal/last-measurements.md` has the older runs' seeds, method and causes.
+
+### Losing a zone
+
+`zone-loss` runs 1,250 streams on 72 stages, on 18 one-core machines in three zones.
+
+| One zone | Goal, ms | 46436821 | 95bd87c2 |
+| --- | --: | --: | --: |
+| Loses power | 450 | 387; 365; 402 | 434; 366; 360 |
+| Is cut off | 450 | 406; 441; 383 | 421; 406; 409 |
+| Is short of CPU | 450 | **648**; 420; **745** | **654; 460; 525** |
+| Drains | 200 | 107; 83; 90 | 102; 74; 97 |
+| Is killed | 300 | 252; 231; 191 | 250; 209; 249 |
+| First token, p99, in the worst event | 2,000 | 1,515; 1,426; 1,624 | **3,930**; 1,666; 1,280 |
+
+In 95bd87c2's first run, one first token was later than promised. Older commits had waits of up to 1.9 s on other seeds.
+
+Behind proxies, with the zone's gateways, on three seeds each. `zone-with-proxies` has the same fleet. `zone-crowd` has 144 stages, and 1,200 streams at each gateway.
+
+| Workload | What loses power | Goal, ms | 981b5129 | 0e34b312 |
+| --- | --- | --: | --: | --: |
+| `zone-with-proxies` | A zone | 600 | **671†**; 577†; 513† | 550; 443; 522 |
+| | A gateway's machine | 400 | **434†**; 335†; 356† | 294; 292; 335 |
+| `zone-crowd` | A zone | 600 | **2,272†; 666; 667** | |
+
+### Losing crowded machines
+
+`machines-lost` runs 6,000 streams on 144 stages, twelve to a core.
+
+| Event | Goal, ms | 198eceef | 4184008‡ | 24fc50b |
+| --- | --: | --: | --: | --: |
+| A machine loses power | 300 | **386; 842; 376** | **1,136; 491** | **1,485** |
+| Is killed | 150 | **252; 267; 234** | **550; 474** | **1,267** |
+| Freezes | 300 | **482; 620; 737** | **1,138; 1,143** | **1,389** |
+| A third are cut off | 2,000 | 1,986; 1,207; 1,297 | **2,064; 2,204** | **18,521** |
+| CPU for a step, µs | | 47; 43; 42 | 40; 38 | |
+
+‡ The second and third runs. In the first, the host withheld over half of the CPU, waits reached 19.6 s, and 2,170 requests failed.
+
+### `peak` on one host
+
+`peak` runs 6,000 streams on 160 stages. Each event but the join hits the busiest stage.
+
+| | Goal | d000ae20, seeds 811 and 907 |
+| --- | --: | --: |
+| Kill, ms | 400 | 237; 252 |
+| Freeze, ms | 1,000 | 450; 367 |
+| Drain or move, ms | 50 | **71**; 28 |
+| Join, ms | 50 | 29; 37 |
+| First token, p99, ms | 2,000 | 1,393; 1,210 |
+| CPU for a step, µs | | 462; 408 |
+| GiB | 14 | **17.2; 14.9** |
+
+### 6,000 streams at 20 tokens a second
+
+`real-speed` keeps two thirds of the host busy. A step takes about 12% more CPU than in 95bd87c2. In the third run, 151 requests were refused before any fault. Neither was traced.
+
+| | Goal | 46436821 | 95bd87c2 |
+| --- | --: | --: | --: |
+| 1,000 steps a second | 480 | **453; 461; 467** | 482; **475**; 480 |
+| CPU for a step, µs | | 40.3; 39.0; 37.6 | 34.3; 35.4; 34.7 |
+| Extra wait, p99, ms | 25 | **69; 53; 40** | 17; 23; 22 |
+| First token, p99, ms | 250 | 218; **264**; 170 | 92; 103; 122 |
+| Kill, ms | 100 | **112**; 67; **102** | 84; **110**; 36 |
+| Freeze, ms | 750 | 148; 226; 290 | 179; 202; 196 |
+| Drain or move, ms | 50 | **193; 250**; 49 | **73; 71; 68** |
+| Requests refused | 0 | 0; 0; **151** | 0; 0; 0 |
+
+### Other workloads
+
+These are one run each. `herd` and `chat` ran in turn with 4184008. Its other runs had other seeds and guests.
+
+| Workload | Event | Goal, ms | c464683f | 4184008 |
+| --- | --- | --: | --: | --: |
+| `no-directory` | The directory is cut off; loses its quorum; returns | 100; 100; 120 | 42; 24; 73 | |
+| | Meanwhile a machine drains; is killed; freezes | 150; 250; 400 | 50; 129; **420** | |
+| `whole-zone` | A zone with a gateway is killed; loses power | 400; 500 | **612; 1,369** | **972; 1,494†** |
+| `rolling-losses` | One power loss; several; a freeze; another | 350; 450; 350; 350 | 303; 386; 302; 78 | 270; **1,123; 461**; 80 |
+| `large-stages` | Kill; freeze; drain | 150; 300; 100 | 50; 300; **198** | **1,081; 1,247**; 19 |
+| `agents` | Kill; drain; power loss | 150; 100; 400 | 52; 86; 242 | **155; 175**; 304 |
+| | First tokens after those, p99 | 600; 500; 800 | 199; **514**; 184 | **1,387; 2,463; 1,522** |
+| `herd` | A kill; a stage and its replacement; two neighbours | 500; 1,000; 1,000 | 268; 762; 506† | 279; **1,461**; 504† |
+| `chat` | Drain; join; kill; move | 100; 100; 150; 100 | 12; 13; 22; 12 | 12; 42; 16; 12 |
+
+In `large-stages`, c464683f keeps standbys of large state. It used 44 GiB and 1,420 µs of CPU a step, where 4184008 used 26 GiB and 388 µs. Much of that CPU stores cached prefixes that this workload never reuses, which `--keep-turns 0` turns off.
+
+### Large activations
+
+`real-bytes` has 16 KiB activations, 8 KiB of state and 50 ms calls, to which the fake model adds 45 ms in a prompt. This is one shortened run of caf652ee, on 16 quiet cores. It refused nothing.
+
+| ms | First token, p99 | Extra wait, p99 | Kill | Freeze | Move |
+| --- | --: | --: | --: | --: | --: |
+| Goal | 1,500 | 300 | 450 | 600 | 400 |
+| Measured | **1,813** | **427** | **544** | 444 | **538** |
+
+Below, the first two rows are of 198eceef, and the others of 55def934.
+
+| Figure | Measured | The limit | Method |
+| --- | --: | --: | --- |
+| First token of 32,768 positions, with 100 ms calls and 16 KiB activations | 2.9 to 3.2 s; 4.0 in a new cluster | 2.35 s | `bench/first-token.sh` |
+| A Python engine's call with 128 × 16 KiB | 0.51 to 0.57 ms | 0.22 ms | `go test -run '^$' -bench Call ./model/external` |
+| Bytes that stages move, for each core outside the model (goal 0.6 of bare TCP; 10bb6c4f) | 0.90 to 0.95 GB/s within a machine, or **0.53 to 0.56** | 1.7 GB/s | The workload of `bench/links.sh large` |
+| CPU that `--tls` adds to stages, at 64 B (goal 15%) | 1 to 5% | | `bench/links.sh small`, with and without `BATON_TLS=true` |
+
+### Copies
+
+These ran on 32 quiet cores, with new seeds, delay on the cables and shortened workloads. Rows with ‡ are of 10bb6c4f, with `GOMAXPROCS=2` for stages.
+
+| | Goal | caf652ee | ea9b975e |
+| --- | --: | --: | --: |
+| `large-copy`: 1 GB has a copy again, at 10 Gbit/s and a 2.6 ms round trip, s | 2 | **2.6**; 1.95 with `GOMAXPROCS=2` | **9.3 or more** |
+| `second-loss`, ms‡ | 600 | 102 to 180 | **10,000** |
+| A lone prefill with its copy, against one with none‡ | 1.15 | 1.13 to 1.15 | **2.4 to 2.7** |
+| A kill in a prompt of 130,000 on two stages delays its first token by, s | 1.1 | 0.27 to 0.76 | |
+| `large-prompts`, a power loss, ms | 800 | 589; **938** | **1,104 to 1,719** |
+| A prompt of 100,000 on eight stages, s. Their calls need 10.6 | | 12.3 | 16.1 |
+
+### Full fleets
+
+These are one run each, with `bench/referee` on a busy host.
+
+| Workload | Result | Goal |
+| --- | --- | --- |
+| `shared-prefix` | All 400 streams run, where ea9b975e admitted 79. A kill cost 238 ms | No refusal; 500 ms |
+| `nearly-full` | Devices make full calls 94% of the time, and 28% of that is batch work. A zone's loss cost 658 ms, and no other request was refused | No refusal; 1,000 ms |
+
+### Against messaging libraries
+
+This is the dense traffic of `make bench-peers` at 64 B, on 55def934. Figures are medians and ranges of three runs, or six for baton. A library gets its best `GOMAXPROCS` for each figure. baton does **1.4** times the best library's steps, where the goal is twice.
+
+| | 1,000 steps a second | CPU for a step, µs |
+| --- | --: | --: |
+| baton | 1,640 (1,575 to 1,914) | 2.6 (2.2 to 2.8) |
+| 4184008 | 1,750 (1,646 to 2,063) | 2.5 (2.0 to 2.5) |
+| NATS | 1,167 (1,153 to 1,196) | 2.0 (1.9 to 2.2) |
+| Proto.Actor | 1,157 (1,151 to 1,183) | 4.0 (4.0 to 4.4) |
+| gRPC streams | 1,046 (1,003 to 1,053) | 4.6 (4.3 to 5.2) |
+| Raw TCP, the floor | 4,662 (4,658 to 4,742) | 0.5 |
