@@ -8,16 +8,16 @@ Each entry records one design decision: the problem, what was tried, and what wa
 | --- | --- |
 | How a stage is replaced with no step run twice | [Failover that nobody notices](failover.md) |
 | The four ways in which that promise still broke | [Steps that ran twice on healthy stages](takeover.md) |
+| What stages keep so that a resume repeats no step | [A resume goes forward](a-resume-goes-forward.md) |
 | Why a wrong decision can cost only time | [Safety apart from policy](policy.md) |
-| Why a broken connection costs no failover | [Reliable sessions](sessions.md) |
 | How a gateway tells a machine's loss from its own fault | [Witnesses](witnesses.md) |
 | Why verdicts on a lost zone were slow | [A silent machine is one fact](silence-is-one-fact.md) |
 | How a machine that computes wrongly is found | [A book of answers in place of votes](book-of-answers.md) |
 | How copies of state share the network with tokens | [Pacing copies](pacing-copies.md) |
 | What admission keeps free | [Room for a loss](room-for-a-loss.md) |
-| Why losing a third of the machines once took 29 s | [Why a large loss collapsed](large-losses.md) |
+| What a zone's loss costs behind proxies | [What a zone's crowd of resumes costs](a-zones-crowd.md) |
 | How a gateway's costs stop growing with the fleet | [Dividing the fleet into cells](dividing-into-cells.md) |
-| Why busy gateways lost their names | [A node's lock](the-lock.md) |
+| How a fleet comes back when all of it is killed | [A restart of everything](a-restart-of-everything.md) |
 | Why etcd's own leases are not used | [Leases from guarded writes](directory-leases.md) |
 | How streams go on with no directory | [Leases that a jury extends](jury.md) |
 | How stock clients survive a gateway's loss | [The proxy](proxy.md) |
@@ -243,4 +243,5 @@ All entries follow, by subject.
 - [Looking for mechanisms to delete](simplifying.md)
 - [What the redesigns deleted and added](size.md)
 - [Folders by part, and a manual by task](layout-and-manual.md)
+- [Thresholds that left the manual](thresholds-that-left-the-manual.md)
 - [A newcomer's trial](newcomer.md)
