@@ -45,7 +45,7 @@ Two cells on separate machines lost a zone twice before these changes and twice 
 
 No healthy stage was given up in that second run.
 
-At full size, the first moves then came after 220 / 293 / 568 ms, and no healthy stage was given up until everything was killed. One gateway, whose host withheld 38% of its CPU, gave some of the zone's stages up after 0.25 s, and the rest only after 1.3 s. Those waited last for witnesses. Why was not traced.
+At full size, the first moves then came after 220 / 293 / 568 ms, and no healthy stage was given up until everything was killed. One gateway's moves show 1.3 s for witnesses, but [that was a second verdict](a-zones-crowd.md): its first ones took 210 to 320 ms.
 
 **Gateways do not share verdicts.** After these changes, every surviving gateway's first verdict came 130 to 180 ms after the loss, and a permit is 120. Another's word could save a part of the rest at most. It would need a new message, and a proof that both are on the same side of a cut. That was argued, and not built.
 
@@ -84,13 +84,17 @@ They were not built. A permit is a promise to one process, so only the reports c
 
 ## The one-host goals
 
-These are single runs, shortened, on a host that other work kept busy. A quiet one was not to be had.
+The workloads had their full load and 0.1% of lost packets, but fewer faults or shorter rests. The first two ran on a 32-core guest with nothing else, on seeds 501 to 503. `no-directory` ran on a busy one, on 411 to 413. No request failed or was refused, and no older commit ran beside them.
 
 | Workload | Worst extra wait, ms | Goal | Where the time goes |
 | --- | --- | --- | --- |
-| `machines-lost` with 4,500 streams, cores 78% busy: a power loss; a freeze | **431; 683** | 300 | Twelve stages share a core, so a machine that serves five gateways has permits of 480 ms. Where it served one, verdicts took 200 to 240 ms, for its record of pauses, and the takeover 190 |
-| The same with half those permits, 89% busy | **807; 632** | 300 | So that was not kept |
-| `zone-loss`, 96% busy: a power loss; a cut | **496; 569** | 450 | Not traced. The simulator, at 42% busy, had 300 before these changes |
+| `zone-loss`: a power loss | 341; 321; 318 | 450 | Verdicts took 141 to 200 ms |
+| A cut | 396; 385; 335 | 450 | Likewise. In the first run, the p99 of first tokens was **2,859** against a goal of 2,000 |
+| `machines-lost`: a power loss | **519; 476; 625** | 300 | Cores were 81 to 94% busy, and bystanders' p99 was 120 to 160. Verdicts took 200 to 360 ms, most of them for the machine's record of pauses |
+| A freeze | **963; 631; 666** | 300 | Twelve stages share a core, so permits were 290 to 680 ms where several gateways used the machine. Halving them gained nothing in one run on a busy host: 807 and 632, against 431 and 683 |
+| `no-directory`: the cut; the lost quorum | **127**, 90, **103**; **123**, 87, 96 | 100 | Not traced. The host's own load made waits of 78 to 281 before any fault |
+| A drain; a kill; a freeze | **163**, **156**, 148; 206, 202, 224; 127, 390, 333 | 150; 250; 400 | |
+| The return | **210**; 118; **143** | 120 | |
 | A frozen worker in `bench/serving`, six runs | **225 to 251** | 180 | 40 ms since the last token, 150 to 160 for a machine that may be pausing, and 40 to make the token again. With the permit alone it would be 200 |
 | `lossy-cell` in the simulator, six seeds, at 0.1% and 0.5% loss | 255 to 300; 284 to 461 | 500 | |
 
