@@ -9,7 +9,8 @@ import (
 )
 
 // resumesAfter opens 100 streams at one gateway, and returns how many resumes they need if something then happens.
-func resumesAfter(t *testing.T, happens func(a, b *fake)) (resumes int) {
+// A stream may wait for two gaps and a delay.
+func resumesAfter(t *testing.T, delay time.Duration, happens func(a, b *fake)) (resumes int) {
 	t.Helper()
 	a, b := newFake(), newFake()
 	b.beat.Live = 1000
@@ -20,7 +21,7 @@ func resumesAfter(t *testing.T, happens func(a, b *fake)) (resumes int) {
 		s := open(t, p)
 		streams[i] = s
 		reading.Go(func() {
-			if longest, _ := drain(s); len(s.Seen()) != streamTokens || longest > a.gap+350*ms {
+			if longest, _ := drain(s); len(s.Seen()) != streamTokens || longest > 2*a.gap+delay+10*ms {
 				t.Errorf("a stream got %d tokens, and waited %v", len(s.Seen()), longest)
 			}
 		})
@@ -47,15 +48,21 @@ func (f *fake) starve(late, lasts time.Duration) {
 	}
 }
 
+// trouble is something that happens to gateways, and the extra wait that a stream may have for it.
+type trouble struct {
+	delay   time.Duration
+	happens func(a, b *fake)
+}
+
 func TestLateStreamsLeaveAGatewayThatIsToBlame(t *testing.T) {
-	for name, happens := range map[string]func(a, b *fake){
-		"it tells of a small lag": func(a, _ *fake) { a.lag(30 * ms); a.delayTokens(200 * ms) },
-		"its pulse is late":       func(a, _ *fake) { a.starve(200*ms, 2*time.Second) },
-		"it tells of a great lag": func(a, _ *fake) { a.lag(200 * ms) },
+	for name, c := range map[string]trouble{
+		"it tells of a small lag": {200 * ms, func(a, _ *fake) { a.lag(30 * ms); a.delayTokens(200 * ms) }},
+		"its pulse is late":       {200 * ms, func(a, _ *fake) { a.starve(200*ms, 2*time.Second) }},
+		"it tells of a great lag": {0, func(a, _ *fake) { a.lag(200 * ms) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				if resumes := resumesAfter(t, happens); resumes != 100 {
+				if resumes := resumesAfter(t, c.delay, c.happens); resumes != 100 {
 					t.Errorf("100 streams resumed %d times", resumes)
 				}
 			})
@@ -86,15 +93,15 @@ func TestAStreamLeavesJustAfterATokenUnlessItIsStuck(t *testing.T) {
 }
 
 func TestNoStreamMovesForLessThanAMoveCosts(t *testing.T) {
-	for name, happens := range map[string]func(a, b *fake){
-		"a small lag that lasts": func(a, _ *fake) { a.lag(40 * ms); a.delayTokens(40 * ms) },
-		"only its pulse is late": func(a, _ *fake) { a.starve(0, 2*time.Second) },
-		"its stages are slow":    func(a, _ *fake) { a.delayTokens(200 * ms) },
-		"it pauses once":         func(a, _ *fake) { a.freeze(); time.Sleep(250 * ms); a.thaw() },
+	for name, c := range map[string]trouble{
+		"a small lag that lasts": {40 * ms, func(a, _ *fake) { a.lag(40 * ms); a.delayTokens(40 * ms) }},
+		"only its pulse is late": {0, func(a, _ *fake) { a.starve(0, 2*time.Second) }},
+		"its stages are slow":    {200 * ms, func(a, _ *fake) { a.delayTokens(200 * ms) }},
+		"it pauses once":         {200 * ms, func(a, _ *fake) { a.freeze(); time.Sleep(250 * ms); a.thaw() }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				if resumes := resumesAfter(t, happens); resumes > 0 {
+				if resumes := resumesAfter(t, c.delay, c.happens); resumes > 0 {
 					t.Errorf("the streams resumed %d times", resumes)
 				}
 			})
@@ -119,7 +126,7 @@ func TestNoStreamMovesUnlessAPeerIsMuchBetter(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				if resumes := resumesAfter(t, happens); resumes > 0 {
+				if resumes := resumesAfter(t, 0, happens); resumes > 0 {
 					t.Errorf("the streams resumed %d times", resumes)
 				}
 			})

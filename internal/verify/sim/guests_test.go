@@ -211,27 +211,30 @@ func TestAStageWhoseLeaseEndsUnannouncedIsReplaced(t *testing.T) {
 	s.expect(c.err == nil && c.longestWait < 2500*time.Millisecond, "measured: it waited %v, and ended with %v", c.longestWait, c.err)
 }
 
-// A pause that outlasts a stage's lease costs the results that it holds, so this one comes when it holds none.
+// A pause that outlasts a stage's lease costs the results that it holds, and no others.
 func TestResumesKeepNoStageFromBecomingAGuest(t *testing.T) {
-	for run := range uint64(6) {
-		s, paused := withJuries(t, 1+run/2, 1, replicas(1)), run%2 == 1
+	for run := range uint64(9) {
+		s, paused, holdsNone := withJuries(t, 1+run/3, 1, replicas(1)), run%3 > 0, run%3 == 2
 		s.directory.outage()
 		s.crowd(12, 300)
 		s.await("the stage's results to be taken", func() bool {
 			_, untaken := s.tallySteps()
-			return !paused || untaken[1] == 0
+			return !holdsNone || untaken[1] == 0
 		})
 		old := s.gateway()
 		s.crash(old, betweenTurns, false, false)
 		s.restart(old)
+		held := 0
 		if paused {
 			s.freezeFor(s.processes[1], betweenTurns, 2100*time.Millisecond)
+			_, untaken := s.tallySteps()
+			held = untaken[1]
 		}
 		s.runFor(3500 * time.Millisecond) // before a paused one has waited a lease, and starts anew in any case
 		s.expect(!slices.ContainsFunc(s.processes[:3], func(p *process) bool { return !p.isLeased() }), "measured: a stage still has no lease")
 		s.awaitClients()
 		s.expect(!slices.ContainsFunc(s.clients, func(c *client) bool { return c.err != nil }), "measured: a stream has failed")
-		s.expect(s.stepsAgain() == 0, "measured: %d steps ran again", s.stepsAgain())
+		s.expect(s.stepsAgain() <= held, "measured: %d steps ran again, and the stage held %d results", s.stepsAgain(), held)
 	}
 }
 
