@@ -65,6 +65,7 @@ All entries follow, by subject.
 - [Seeing a large process exit at once](quick-exits.md)
 - [A fleet in which everything is late](a-late-fleet.md)
 - [A silent machine is one fact](silence-is-one-fact.md)
+- [Checking changed tests, the fifth time](checking-changed-tests-5.md)
 - [Verdicts under a crowd](verdicts-under-a-crowd.md)
 - [A whole zone's loss: streams before copies](streams-before-copies.md)
 - [What a zone's crowd of resumes costs](a-zones-crowd.md)

@@ -41,6 +41,16 @@ On a busy host the run with no fault varies by a second, so only the last row te
 
 **The cost.** No memory beyond what copies could borrow before. An heir's later positions are exported between its calls, which took 1 to 6 ms for each call, and up to 58 ms while the buffer's pages were new. If an export of imported positions does crash the engine, the step beside it is blamed first, and the truth costs one more process.
 
+## Exports beside an heir's calls were taken out
+
+The guess that such a crash "would blame nobody else" was wrong. A model tester simulated an export that begins to crash only after a failover. The crash was booked against every request in the call, and the limit on failed transfers missed it.
+
+| 48 runs | With those exports (631ab8b4) | Without |
+| --- | --: | --: |
+| An innocent request failed | 7 | 0 |
+
+Innocent requests come before speed, so they are gone, and the rows "no exports beside the calls" above describe today's code. The scripted kill now costs 2.3 s. Its old limit of 1.7 s stays as an expected failure. To win that back, an owner has to be told of the export as it is of the call.
+
 ## `deep-prefill` was no regression
 
 Its prompt had taken 23 s, where 10 were expected. On 32 quiet cores whose memory had been touched, 100,000 positions went through eight stages in 12.3 s, and in 12.7 s with no standbys. ea9b975e took 16.1 s, with four times the memory so that it would accept the prompt.

@@ -47,7 +47,6 @@ type Job struct {
 	positions, transferred int        // of steps, and of transfers
 	level                  wire.Level // the highest of its steps
 	watched                bool       // owners are told of it before it runs
-	rides                  bool       // see riders.go
 	untimed                bool       // a step was withdrawn, or the process was frozen meanwhile
 	outlastedOwner         bool       // one became absent while it ran
 	expected               time.Duration

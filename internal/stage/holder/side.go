@@ -12,8 +12,7 @@ import (
 //
 // Two rules keep failures as simple as they are with one job:
 //
-//   - A watched job has the engine alone. If the process dies in it, owners blame only what it had. See riders.go
-//     for the one exception.
+//   - A watched job has the engine alone. If the process dies in it, owners blame only what it had.
 //   - A job that has failed is finished after the other has returned, the main one first. So no state is
 //     freed under a call, and an export that fails costs no step that was running beside it.
 
@@ -49,7 +48,7 @@ func (h *Holder) filling() *Job {
 // mayBegin reports whether a new job may take the place of one.
 func (h *Holder) mayBegin(job *Job) bool {
 	other := h.otherThan(job)
-	return job.phase == jobUnused && (other.phase == jobUnused || other.phase == jobRunning && (!other.watched || h.HasRider()))
+	return job.phase == jobUnused && (other.phase == jobUnused || other.phase == jobRunning && !other.watched)
 }
 
 // mayRelease reports whether a job is held, and could now have the engine alone.
@@ -100,10 +99,8 @@ func (h *Holder) NextSide(now clock.Time) (job *Job, tick bool) {
 			job.open = false
 		}
 		if !job.Empty() {
-			job.phase, job.watched = jobHeld, !job.rides && (job.watched || h.runsWatchedSteps())
-			if !job.rides {
-				h.addCloses(job)
-			}
+			h.addCloses(job)
+			job.phase = jobHeld
 		}
 	}
 	return h.launch(job, now)

@@ -3,7 +3,6 @@ package schedule
 import (
 	"time"
 
-	"fernhollow.example/baton/internal/base/pace"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -12,7 +11,6 @@ import (
 //
 // A watched call has the engine alone, as does every call of a prompt whose holder has died. Those follow each other
 // at once, and would leave the side job no time. So after one, transfers take turns with calls, as with any engine.
-// The side job then has only riders: see the holder's riders.go.
 
 // importsTakeTurns reports whether the main job has imports to make.
 func (s *scheduler) importsTakeTurns() bool { return !s.overlaps && s.imports.Len() > 0 }
@@ -22,10 +20,8 @@ func (s *scheduler) sideAt() clock.Time {
 	switch {
 	case s.overlaps && s.imports.Len() > 0:
 		return 0
-	case !s.mayOverlap || s.isRepairing():
+	case !s.overlaps || s.isRepairing():
 		return clock.Never
-	case !s.overlaps:
-		return s.freeAt(pace.Sending, s.holder.HasRider())
 	}
 	return s.pacedAt()
 }
@@ -33,13 +29,9 @@ func (s *scheduler) sideAt() clock.Time {
 func (s *scheduler) HasSideWork(now clock.Time) bool { return s.sideAt() <= now }
 
 func (s *scheduler) FillSide(clock.Time) (expected time.Duration) {
-	switch {
-	case !s.overlaps:
-		s.side.lane, s.side.background = pace.Sending, true
-		s.countTransfer(&s.side, &s.export, s.holder.AddRider(s.transferLimit(&s.export, true, true)))
-	case s.imports.Len() > 0:
+	if s.imports.Len() > 0 {
 		s.addImport(&s.side, s.imports.Pop(), false)
-	default:
+	} else {
 		s.fillBackground(&s.side)
 	}
 	return s.expectedOfTransfers(&s.side)

@@ -229,8 +229,7 @@ func (s *scheduler) fillExports(job *job, least uint8) {
 }
 
 func (s *scheduler) addExport(job *job, e holder.Export, paced bool) {
-	beside := job == &s.side && !e.Watched() || s.mayOverlap && paced && e.Repeats() // the rest can ride
-	count := s.holder.AddExport(e, s.transferLimit(&s.export, paced, beside))
+	count := s.holder.AddExport(e, s.transferLimit(&s.export, paced, job == &s.side && !e.Watched()))
 	s.countTransfer(job, &s.export, count)
 	if e.IsCopy() {
 		job.unsent += max(count-s.holder.PieceSize(), 0)
@@ -315,7 +314,7 @@ func (s *scheduler) finishTransfers(job *job, took time.Duration, failed bool, n
 		s.shareCosts()
 	}
 	rest := took // so prompts get the engine in between
-	if job == &s.side {
+	if s.overlaps {
 		rest = 0
 	}
 	if job.background {

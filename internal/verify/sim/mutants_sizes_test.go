@@ -22,9 +22,6 @@ var sizesMutants = []policyMutant{
 	{"a new standby is excused its start", "TestAnHeirsPromptGoesOnWhileItsNewStandbyGains", []patch{
 		{"stage/holder/scheduler.go", "max(f.levelAt-b.released, 0)", "0"},
 	}},
-	{"riders", "TestAnHeirsPromptGoesOnWhileItsNewStandbyGains", []patch{
-		{"stage/holder/side.go", " || h.HasRider()", ""},
-	}},
 	{"costs from the warm-up", "TestAColdPipelineSoonFillsItsCalls", []patch{
 		{"stage/schedule/cost.go", "tried >= 2", "tried < 0"},
 	}},

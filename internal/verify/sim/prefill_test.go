@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // What a long prompt pays for a cold start, and for a loss on its way.
@@ -44,9 +47,15 @@ func loseAPrompt(t *testing.T, after, exportPace time.Duration) (delay time.Dura
 
 func TestAnHeirsPromptGoesOnWhileItsNewStandbyGains(t *testing.T) {
 	t.Parallel()
-	if delay, _ := loseAPrompt(t, 5*time.Second, 100*time.Microsecond); delay > 1700*time.Millisecond {
-		t.Error("want at most 1.7 s, of which half is the exports of the rest")
+	delay, _ := loseAPrompt(t, 5*time.Second, 100*time.Microsecond)
+	if delay > 2400*time.Millisecond {
+		t.Error("want at most 2.4 s, most of which is exports between the calls")
 	}
+	var late error
+	if delay > 1700*time.Millisecond {
+		late = errors.New("the first token is over 1.7 s late")
+	}
+	known.Fails(t, "heirs-prompt-waits-for-exports", late)
 }
 
 func TestAnHeirsPromptWaitsForAStandbyThatDoesNotGain(t *testing.T) {
@@ -56,7 +65,7 @@ func TestAnHeirsPromptWaitsForAStandbyThatDoesNotGain(t *testing.T) {
 	}
 }
 
-// Each of the heir's calls has the engine alone, and it has imported little that could go beside them.
+// Each of the heir's calls has the engine alone, so its exports have to take turns with them.
 func TestAPromptThatHasLostAHolderIsStillCopied(t *testing.T) {
 	t.Parallel()
 	if _, uncopied := loseAPrompt(t, 250*time.Millisecond, 0); uncopied > 600 {
