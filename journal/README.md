@@ -65,7 +65,6 @@ All entries follow, by subject.
 - [Seeing a large process exit at once](quick-exits.md)
 - [A fleet in which everything is late](a-late-fleet.md)
 - [A silent machine is one fact](silence-is-one-fact.md)
-- [Checking changed tests, the fifth time](checking-changed-tests-5.md)
 - [Verdicts under a crowd](verdicts-under-a-crowd.md)
 - [A whole zone's loss: streams before copies](streams-before-copies.md)
 - [What a zone's crowd of resumes costs](a-zones-crowd.md)
@@ -237,6 +236,7 @@ All entries follow, by subject.
 - [The tests that their fixes changed](checking-changed-tests-2.md)
 - [Checking the tests that were changed, a third time](checking-changed-tests-3.md)
 - [Checking the tests that were changed, a fourth time](checking-changed-tests-4.md)
+- [Checking the tests that were changed, a fifth time](checking-changed-tests-5.md)
 
 ## The code and the manual
 
