@@ -209,6 +209,7 @@ All entries follow, by subject.
 - [The ninth check of the promises](promise-check-9.md)
 - [An outside check of the first redesigns after ea9b975e](promise-check-10.md)
 - [An outside check of the book, shared prefixes, the queue and transcripts](promise-check-11.md)
+- [An outside check of drafts, restarts and refusals](promise-check-12.md)
 - [The policy's mutants leave CI](policy-mutants-leave-ci.md)
 - [The last checks](last-checks.md), and [those of the fixes since 95bd87c2](checks-after-95bd87c2.md)
 
