@@ -237,6 +237,7 @@ All entries follow, by subject.
 - [The tests that their fixes changed](checking-changed-tests-2.md)
 - [Checking the tests that were changed, a third time](checking-changed-tests-3.md)
 - [Checking the tests that were changed, a fourth time](checking-changed-tests-4.md)
+- [Timed in turn with release ea9b975e](in-turn-with-ea9b975e.md)
 - [Checking the tests that were changed, a fifth time](checking-changed-tests-5.md)
 
 ## The code and the manual
