@@ -222,6 +222,11 @@ func (o *Owner) swapRoles(old *Binding, now clock.Time) {
 // from it that nobody else has. With forgo it is freed afterwards, instead of becoming a copy.
 func (b *Binding) AskLittle(forgo bool) { b.slow, b.forgone = true, forgo }
 
+// LeftNothingNew reports whether such a binding has handed back with no result that has yet to go round. Nobody then reads it any more.
+func (b *Binding) LeftNothingNew() bool {
+	return b.phase == yielded && b.slow && b.abrupt && b.final <= b.generation.in.Cursor
+}
+
 // keepsState reports whether a binding that has been replaced has state, which its holder has the time and the room to keep.
 func (b *Binding) keepsState() bool {
 	hasState := b.phase == yielded && b.stateful

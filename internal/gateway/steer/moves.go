@@ -19,6 +19,9 @@ const handoverTime = 10 * time.Millisecond
 // shortWait is how long a stream may have to wait for its heir, when it leaves a holder that is slow but works.
 const shortWait = 150 * time.Millisecond
 
+// fewInputBytes is what one message carries on a link that has not proved fast. Each further one may wait for an answer.
+const fewInputBytes = 4 << 10
+
 // destination returns the copy that a stage is to move to, or nil. That is one which was made ready for it at its
 // home or, if its holder is being left, the first that is on a sound holder.
 func (s *Gateway) destination(p *place) *owner.Binding {
@@ -82,13 +85,25 @@ func (s *Gateway) needsNoCopy(p *place) bool {
 		sooner := inPrompt(p.g) || h != p.holder && h.Verdict == health.Serving && rebuilt < p.holder.Report.RecentTime
 		return sooner && (h == p.holder || h.Report.Bulk > 0) && movable(p.g, h)
 	}
-	return s.mayRebuildEarly(p) && slices.ContainsFunc(s.fleet.Column(p.stage), quick)
+	return s.mayRebuildEarly(p) && !s.needsSlowInputs(p, 0) && slices.ContainsFunc(s.fleet.Column(p.stage), quick)
 }
 
 // isNear reports whether a stream would hardly wait for a copy. One whose source was still loading has
 // once caught up, and may be far behind.
 func (s *Gateway) isNear(p *place, b *owner.Binding) bool {
-	return b.Ready() && (p.g.Fresh() || p.lacking(b)+s.fleet.RebuildQueue(at(b), p.now) < p.patience())
+	soon := p.g.Fresh() || p.lacking(b)+s.fleet.RebuildQueue(at(b), p.now) < p.patience()
+	return b.Ready() && soon && (!b.Urgent() || !s.needsSlowInputs(p, b.Has())) // it says what it has once it is loaded
+}
+
+// needsSlowInputs reports whether an heir that has some positions would read many inputs from a slow holder of the stage
+// before. Its stream would stand still meanwhile, for far longer than the computing takes. So that stage has to leave first.
+func (s *Gateway) needsSlowInputs(p *place, has int) bool {
+	if p.stage == 0 || p.g.Fresh() || (p.g.Delivered()-has)*s.config.Spec.InBytes(p.stage) <= fewInputBytes {
+		return false
+	}
+	source, h := p.g.Current(p.stage-1), s.neighbour(p, -1)
+	replaced := source.Lost() || source.LeftNothingNew() && !s.behindLargeLog(p)
+	return h.IsLeftForSlowness(p.now) && !replaced
 }
 
 // lacking is how long a copy would take to compute what it lacks.
@@ -106,7 +121,7 @@ func (p *place) patience() time.Duration {
 // that holder's exports, so a copy takes over only once it has caught up, or once its own holder has time for the rest.
 func (s *Gateway) awaitHeir(p *place) {
 	switch b := s.destination(p); {
-	case b != nil && b.Ready() && !isRebuild(b) && p.lacking(b) < shortWait:
+	case b != nil && b.Ready() && !isRebuild(b) && p.lacking(b) < shortWait && !(b.Urgent() && s.needsSlowInputs(p, b.Has())):
 	case b != nil && b.LoadedAsItWas():
 		s.Load(b, wire.CatchingUp, p.now)
 	default:

@@ -146,12 +146,21 @@ func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clo
 	}
 	if m.CaughtUp && !b.spare.caughtUp {
 		b.spare.caughtUp, b.readyAt = true, b.in.Cursor
+		if b.urgent {
+			h.tellLength(b)
+		}
 		h.reportReady(b)
 	}
 	h.finishSeal(b)
 	h.grant(b, h.window(b)/2)
 	h.schedule(b, now)
 	return nil
+}
+
+// tellLength tells a standby's owner how much it has. Its source tells only of large gains, and by
+// that word a crowd of short streams would seem to need rebuilding from the start.
+func (h *Holder) tellLength(b *binding) {
+	h.coder.Send(b.owner.link, &wire.Secured{Pair: wire.Pair{Reader: b.id}, Length: b.compared()})
 }
 
 // load takes a standby out of the store. See wire.Load.
@@ -165,8 +174,7 @@ func (h *Holder) load(b *binding, how wire.Haste, now clock.Time) {
 	switch how {
 	case wire.AtOnce:
 		b.spare.caughtUp, b.readyAt, b.spare.awaited = true, b.in.Cursor, true
-		// Its source tells only of large gains. By that word, a crowd of short streams would seem to need rebuilding from the start.
-		h.coder.Send(b.owner.link, &wire.Secured{Pair: wire.Pair{Reader: b.id}, Length: b.compared()})
+		h.tellLength(b)
 		h.reportReady(b)
 	case wire.CatchingUp:
 		b.spare.caughtUp, b.readyAt = false, -1

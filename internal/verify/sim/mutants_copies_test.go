@@ -69,6 +69,9 @@ var copiesMutants = []policyMutant{
 	{"no wait for a slow holder's exports", "TestNoStreamStopsToWaitForASlowHoldersExports", []patch{
 		{"gateway/steer/reconcile.go", "s.awaitHeir(p)", "s.drain(p)"},
 	}},
+	{"no wait for a slow holder's log", "TestNoStreamStopsWhileItsHeirReadsFromASlowStage", []patch{
+		{"gateway/steer/moves.go", "h.IsLeftForSlowness(p.now) && !replaced", "h == nil && !replaced"},
+	}},
 	{"homecoming", "TestBentRoutesComeHomeOnABusyFleet", []patch{
 		{"gateway/steer/moves.go", "!s.shouldGoHome(p, home)", "true"},
 	}},

@@ -52,3 +52,29 @@ func TestNoStreamStopsToWaitForASlowHoldersExports(t *testing.T) {
 	measured(t, "the longest wait was %v", longest)
 	s.expect(longest < 400*time.Millisecond, "the stream waited for its copy")
 }
+
+// A slow machine's links are slow too. An heir that could compute what it lacks in a moment would wait long for the inputs.
+func TestNoStreamStopsWhileItsHeirReadsFromASlowStage(t *testing.T) {
+	t.Parallel()
+	s := costly(t, standbys, func(s *setup) {
+		s.cost, s.keepTurns, s.activationBytes, s.device.exportPace = 20*time.Microsecond, 0, 1024, 2*time.Millisecond
+		s.window, s.latency = 16<<10, 2*time.Millisecond // so the inputs take many round trips
+	})
+	s.request(200, 2000) // so that the peers have a speed to compare
+	c := s.request(3000, 2000)
+	s.awaitTokens(c, 2)
+	first, last := s.at(c, 0), s.at(c, 1)
+	s.freezeFor(last, betweenTurns, s.permit)
+	s.await("a loaded standby", func() bool { return c.stream.generation.Spare(1).Loaded() })
+	s.runFor(s.permit)
+	s.starve(first)
+	s.starve(last)
+	s.expect(s.at(c, 0) == first && c.stream.generation.Current(1).Has() < 1500, "the standbys have most of the state already")
+	var longest time.Duration
+	s.await("a token from the peers", func() bool {
+		longest = max(longest, s.now-c.tokenAt)
+		return s.at(c, 0) != first && s.at(c, 1) != last && s.now == c.tokenAt
+	})
+	measured(t, "the longest wait was %v", longest)
+	s.expect(longest < 250*time.Millisecond, "the stream waited for its heir's inputs")
+}
