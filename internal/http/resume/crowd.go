@@ -65,6 +65,9 @@ func (s *search) wait(g *gateway) time.Duration {
 	if g.lags() {
 		lag = g.lag
 	}
+	if g.unsteady() {
+		lag = max(lag, moveTime)
+	}
 	if !g.beat.Ready && g.state != unknown {
 		lag = max(lag, fullLag)
 	}

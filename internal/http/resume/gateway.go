@@ -91,6 +91,8 @@ type gateway struct {
 	recentLag      time.Duration // its fading peak
 	lossy          bool          // its lost packets alone make it lag
 	betterPeers    int           // 0 unless it lags far behind most
+	record         record
+	steadierPeers  int           // 0 unless its record is far worse than most
 	dialledAt      time.Duration // when the pulse was last asked for
 	hangUpPulse    context.CancelCauseFunc
 	shunnedUntil   time.Duration
@@ -149,6 +151,7 @@ func (w *watch) learn(g *gateway, now state, b beat, cause error) {
 	}
 	if now == beating && before == beating {
 		w.notePause(g)
+		w.noteStall(g)
 	}
 	if now != down {
 		g.quiet, g.heardAt, w.everHeard = 0, time.Now(), true

@@ -26,7 +26,7 @@ const (
 	knockPatience, knockTrips = tick * 4 / 5, 3
 	// A machine that has missed knocks and come back is judged by its pulse alone for missMemory. Its host or ours
 	// withholds CPU, which holds up a kernel's packets too, and will do so again.
-	missMemory = 30 * time.Second
+	missMemory = lapseMemory
 )
 
 // errNoAnswer is the only outcome of a knock that counts against a machine. A refusal is an answer, and other failures are our own.

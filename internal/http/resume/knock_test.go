@@ -3,6 +3,7 @@ package resume
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"runtime"
 	"syscall"
@@ -52,16 +53,26 @@ func (k *kernel) plugIn() {
 // onMachines returns two gateways that can be knocked at, and a stream at the first.
 func onMachines(t *testing.T, roundTrip time.Duration) (a, b *kernel, s *Stream) {
 	t.Helper()
-	a, b = &kernel{fake: newFake(), roundTrip: roundTrip}, &kernel{fake: newFake(), roundTrip: roundTrip}
-	kernels := map[string]*kernel{"gateway0": a, "gateway1": b}
-	knock := func(ctx context.Context, address string, patience time.Duration) error {
-		return kernels[address].knock(ctx, patience)
+	kernels, s := onManyMachines(t, 2, roundTrip)
+	return kernels[0], kernels[1], s
+}
+
+func onManyMachines(t *testing.T, count int, roundTrip time.Duration) (kernels []*kernel, s *Stream) {
+	t.Helper()
+	var fakes []*fake
+	byAddress := map[string]*kernel{}
+	for i := range count {
+		k := &kernel{fake: newFake(), roundTrip: roundTrip}
+		kernels, fakes, byAddress[fmt.Sprint("gateway", i)] = append(kernels, k), append(fakes, k.fake), k
 	}
-	s = openAt(t, newPoolWith(t, direct(a.fake, b.fake), Config{knock: knock}), b.fake)
+	knock := func(ctx context.Context, address string, patience time.Duration) error {
+		return byAddress[address].knock(ctx, patience)
+	}
+	s = openAt(t, newPoolWith(t, direct(fakes...), Config{knock: knock}), fakes[1:]...)
 	for _, g := range s.watch.gateways {
 		g.machine.noteConnection(g.url.Host, roundTrip)
 	}
-	return a, b, s
+	return kernels, s
 }
 
 func TestALostMachineLosesItsStreamsSooner(t *testing.T) {
@@ -181,6 +192,32 @@ func TestAMachineThatHasMissedKnocksIsStillLeftWhenItIsLost(t *testing.T) {
 			s := openAt(t, first.pool, b.fake)
 			time.AfterFunc(495*ms, a.unplug)
 			wantBetween(t, wantWhole(t, s, 1)-2*a.gap, want[0], want[1])
+		})
+	}
+}
+
+func TestWhenMostOfALargeFleetStallsAtOnceOurOwnNetworkIsBlamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		kernels, s := onManyMachines(t, 12, 2*ms)
+		for i, k := range kernels[:8] {
+			time.AfterFunc(495*ms, k.unplug)
+			time.AfterFunc(1100*ms-time.Duration(i)*30*ms, k.plugIn) // TCP repairs each connection in its own time
+		}
+		wantWhole(t, s, 0)
+	})
+}
+
+func TestMachinesThatAreLostTogetherAreLeftAtOnceUnlessTheyAreMostOfALargeFleet(t *testing.T) {
+	for _, c := range []struct {
+		lost, of int
+		longest  time.Duration
+	}{{4, 12, 210 * ms}, {6, 12, 210 * ms}, {3, 4, 210 * ms}, {11, 12, 760 * ms}} {
+		synctest.Test(t, func(t *testing.T) {
+			kernels, s := onManyMachines(t, c.of, 2*ms)
+			for _, k := range kernels[:c.lost] {
+				time.AfterFunc(495*ms, k.unplug)
+			}
+			wantBetween(t, wantWhole(t, s, 1)-2*kernels[0].gap, 100*ms, c.longest)
 		})
 	}
 }

@@ -2,6 +2,7 @@ package resume
 
 import (
 	"errors"
+	"os"
 	"time"
 )
 
@@ -30,6 +31,7 @@ const (
 	paceMemory = 32
 )
 
+var noDrain = os.Getenv("NODRAIN") != ""
 var errLagging = errors.New("the gateway lags behind its peers")
 
 // peerGroup is the gateways that can take over each other's state without relaying.
@@ -58,8 +60,11 @@ func (w *watch) noteLags() {
 	for _, g := range w.gateways {
 		g.betterPeers = 0
 		if g.recentLag > leastLag {
-			g.betterPeers = g.peersFarAhead(ready[g.peers()])
+			g.betterPeers = g.mostPeers(ready[g.peers()], func(peer *gateway) bool { return g.recentLag > lagRatio*peer.recentLag })
 		}
+	}
+	for _, g := range w.gateways {
+		w.judgeRecord(g, ready[g.peers()])
 	}
 }
 
@@ -77,13 +82,13 @@ func (g *gateway) pulseLag() time.Duration {
 	return 0
 }
 
-// peersFarAhead counts them, or returns 0 unless they are most of the ready ones.
-func (g *gateway) peersFarAhead(ready []*gateway) int {
+// mostPeers counts a gateway's peers that are better, or returns 0 unless they are most of the ready ones.
+func (g *gateway) mostPeers(ready []*gateway, better func(peer *gateway) bool) int {
 	ahead, others := 0, 0
 	for _, peer := range ready {
 		switch {
 		case peer == g:
-		case g.recentLag > lagRatio*peer.recentLag:
+		case better(peer):
 			ahead++
 		default:
 			others++
@@ -118,16 +123,19 @@ func (c *connection) notePace() {
 	}
 }
 
-// gain is how much longer than usual a stream of a lagging gateway is likely to wait there. That includes waits for its stages.
+// gain is how much longer than usual a stream of a lagging or unsteady gateway is likely to wait there. That includes
+// waits for its stages. stall is what the gateway's record promises.
 //
 // While tokens still come, the best time to leave is just after one, since a move adds to the wait so far.
 // So a stream that is silent stays, unless its wait is far longer than its last.
-func (c *connection) gain() time.Duration {
+func (c *connection) gain(stall time.Duration) time.Duration {
 	g, p := c.gateway, c.pace
 	switch {
 	case p.tokens == 0:
 	case c.quiet == 0 && g.lag > leastLag:
-		return max(p.latest-p.usual, min(g.lag, g.tokenLag)) // a late pulse alone may come through a load balancer
+		return max(p.latest-p.usual, min(g.lag, g.tokenLag), stall) // a late pulse alone may come through a load balancer
+	case c.quiet == 0:
+		return stall
 	case c.quiet >= p.latest+moveTime:
 		return c.quiet - p.usual
 	}
@@ -136,16 +144,21 @@ func (c *connection) gain() time.Duration {
 
 // shed hangs up on those of a lagging gateway's streams that would be better off elsewhere. They then resume.
 func (w *watch) shed(g *gateway) {
-	if !g.lags() {
+	peers := max(g.betterPeers, g.steadierPeers)
+	if peers == 0 || w.doubtsItself() {
 		return
+	}
+	var stall time.Duration
+	if g.unsteady() && !noDrain {
+		stall = g.record.nextDelay()
 	}
 	for c := range g.connections {
 		if !g.lossy && float64(g.moving.Load())*w.pools >= allMoving {
 			return
 		}
-		cost := moveTime + w.lineTime(g.moving.Load())/time.Duration(g.betterPeers)
+		cost := max(moveTime+w.lineTime(g.moving.Load())/time.Duration(peers), w.moves.mean())
 		reading := c.waits.Load()%2 == 1 // or else it would not go on
-		if c.gain() >= cost && reading && c.ctx.Err() == nil {
+		if c.gain(stall) >= cost && reading && c.ctx.Err() == nil {
 			c.shed = true
 			g.moving.Add(1)
 			c.hangUp(errLagging)
@@ -155,6 +168,6 @@ func (w *watch) shed(g *gateway) {
 	}
 }
 
-// avoids reports whether a gateway comes after its peers for its lag. For a stream that has lost its
-// gateway, the lag only counts in [search.wait]: the line at the others may be far longer.
-func (s *search) avoids(g *gateway) bool { return g.lags() && !s.stranded() }
+// avoids reports whether a gateway comes after its peers for its lag or its record. For a stream that has lost its
+// gateway, those only count in [search.wait]: the line at the others may be far longer.
+func (s *search) avoids(g *gateway) bool { return (g.lags() || g.unsteady()) && !s.stranded() }

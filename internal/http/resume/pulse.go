@@ -108,6 +108,9 @@ func (w *watch) noteSender(g *gateway, header http.Header) {
 	g.carrier.noteOffer(header.Get(mux.AddressHeader))
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if g.process != header.Get(processHeader) {
+		g.record = nil
+	}
 	g.process, g.protocol = header.Get(processHeader), header.Get(protocolHeader)
 }
 

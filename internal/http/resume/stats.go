@@ -65,7 +65,8 @@ func (w *watch) tellCuts(g *gateway) {
 	if u := g.untold; u.silent+u.lagging > 0 && w.clock >= u.dueAt {
 		g.untold = untold{dueAt: w.clock + time.Second}
 		go w.config.Logger.Warn("took requests from a gateway", "gateway", g.String(),
-			"for_silence", u.silent, "for_lag", u.lagging, "last_pulse", g.quiet, "lag", g.lag.Round(time.Millisecond))
+			"for_silence", u.silent, "for_lag", u.lagging, "last_pulse", g.quiet, "lag", g.lag.Round(time.Millisecond),
+			"unsteady", g.unsteady(), "a_move_takes", w.moves.mean().Round(time.Millisecond))
 	}
 }
 

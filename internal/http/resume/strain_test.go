@@ -1,6 +1,7 @@
 package resume
 
 import (
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,4 +25,30 @@ func TestAGatewayKeepsItsStreamsThroughAPauseSuchAsAllHaveHad(t *testing.T) {
 		}()
 		wantWhole(t, s, 0)
 	})
+}
+
+func TestNoStreamMovesForAWaitThatIsShorterThanMovesNowTake(t *testing.T) {
+	for name, happens := range map[string]func(*fake){
+		"a pause": func(b *fake) { b.freeze(); time.Sleep(600 * ms); b.thaw() },
+		"a lag":   func(b *fake) { b.lag(200 * ms); time.Sleep(1200 * ms); b.lag(0) },
+	} {
+		for answersAfter, moves := range map[time.Duration]bool{10 * ms: true, time.Second: false} {
+			t.Run(name, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					lost, b, c := newFake(), newFake(), newFake()
+					b.gap = time.Second // as at the first
+					manyPools(t, 1, 100, lost, b, c)
+					c.with(func() { c.beat.Live, c.status = 0, http.StatusTooManyRequests })
+					b.with(func() { b.answersAfter = answersAfter })
+					lost.kill()
+					time.Sleep(answersAfter + b.gap + tick)
+					c.refuse(0, "")
+					before := c.postCount()
+					if happens(b); c.postCount() > before != moves {
+						t.Errorf("%d streams moved, where a move took %v", c.postCount()-before, answersAfter)
+					}
+				})
+			})
+		}
+	}
 }

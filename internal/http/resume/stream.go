@@ -78,7 +78,8 @@ type Stream struct {
 	due    []Event
 	err    error
 
-	shedFrom *gateway // until it has had a token elsewhere
+	shedFrom *gateway  // until it has had a token elsewhere
+	dueAt    time.Time // when a move that cost nothing would bring a token, until one does
 	resumes  int
 	strays   int // earlier tries of its own, each of which could still take its place once
 	// mayBeBilled means that one of them may have reached a gateway.
@@ -226,6 +227,10 @@ func (s *Stream) noteToken(token model.Token, cursor []byte) {
 	s.lostFor, s.pause, s.cuts = 0, 0, 0
 	s.conn.movable.Store(true)
 	s.endMove()
+	if !s.dueAt.IsZero() {
+		s.watch.moves.add(time.Since(s.dueAt))
+		s.dueAt = time.Time{}
+	}
 	if s.strays <= 0 && !s.started.Load() {
 		s.started.Store(true)
 	}
@@ -337,6 +342,9 @@ func (s *Stream) body() []byte {
 func (s *Stream) resume(cause error) {
 	lost := s.conn
 	wasted := s.closeConnection()
+	if lost.pace.tokens > 0 {
+		s.dueAt = time.Now().Add(lost.pace.usual)
+	}
 	// A gateway that keeps a stream alive may be computing a long prompt. If one after another then cuts it, that is no chance.
 	if s.cuts++; s.cuts > leastTries {
 		now, _ := s.watch.now()

@@ -37,6 +37,9 @@ type watch struct {
 	turnedAway map[class]*turnedAway
 	budget     budget
 
+	doubtUntil time.Duration // see doubtsItself
+	moves      moveTimes
+
 	pools float64 // how many like this one it would take to have all the gateways' streams
 }
 
@@ -78,7 +81,6 @@ func (w *watch) look() {
 	w.forgetRefusals()
 	w.refillBudget()
 	w.noteLags()
-	w.allowForStrain()
 	answering, reached := models{}, models{}
 	for _, g := range w.gateways {
 		g.quiet += tick
@@ -93,12 +95,13 @@ func (w *watch) look() {
 			reached[g.serves.Model] = true
 		}
 	}
+	w.allowForStrain()
 	for _, g := range w.gateways {
 		g.othersAnswered += tick
 		if w.everHeard && !answering.mayHave(g) {
 			g.othersAnswered = 0
 		}
-		machineIsLost := w.knock(g, reached.mayHave(g))
+		machineIsLost := w.knock(g, reached.mayHave(g) && !w.doubtsItself())
 		for c := range g.connections {
 			c.countSilence()
 			if cause := w.verdict(c, machineIsLost); cause != nil && c.ctx.Err() == nil {
