@@ -112,6 +112,9 @@ func (x *reader) stream(body *bufio.Reader) error {
 			e.Cursor, cursor = cursor, ""
 		}
 		e.At = x.scene.now()
+		if !x.r.Resumable && x.a.onlyKeepsAlive(e) {
+			e.Kind = commentEvent
+		}
 		x.a.Events = append(x.a.Events, e)
 		if e.Kind != tokenEvent {
 			continue
@@ -127,6 +130,17 @@ func (x *reader) stream(body *bufio.Reader) error {
 			x.a.Events[len(x.a.Events)-1].Paused = x.scene.now() - e.At
 		}
 	}
+}
+
+// onlyKeepsAlive reports whether the next event of a plain stream is the empty one that fills a long silence.
+// If that counted as a token, it would hide every longer wait.
+func (a *Attempt) onlyKeepsAlive(next Event) bool {
+	lastWord, paused := a.Answered, time.Duration(0) // a reader that has paused dates what follows too late
+	for _, e := range a.Events {
+		lastWord, paused = e.At, paused+e.Paused
+	}
+	empty := next.Kind == tokenEvent && next.Text == "" && len(next.Tokens) == 0 && next.Cursor == ""
+	return empty && next.At-lastWord+paused >= plainSilence-briefly
 }
 
 func parseEvent(data string) Event {

@@ -85,6 +85,27 @@ func TestAGoodRecordTriesAndHoldsEveryPromise(t *testing.T) {
 	}
 }
 
+func TestOnlyAnEmptyEventAfterALongSilenceIsAKeepAlive(t *testing.T) {
+	a := &Attempt{Events: []Event{{At: at(5), Kind: tokenEvent, Text: " one"}}}
+	for _, c := range []struct {
+		choice string
+		at     float64
+		want   bool
+	}{
+		{`{"text": ""}`, 25, true},
+		{`{"delta": {}}`, 25, true},
+		{`{"text": ""}`, 24, false},
+		{`{"text": " two"}`, 25, false},
+		{`{"text": "", "token_ids": [2]}`, 25, false},
+		{`{"text": "", "finish_reason": "stop"}`, 25, false},
+	} {
+		e := parseEvent(`{"id": "id", "choices": [` + c.choice + `]}`)
+		if e.At = at(c.at); a.onlyKeepsAlive(e) != c.want {
+			t.Errorf("%s at %v s: want %v", c.choice, c.at, c.want)
+		}
+	}
+}
+
 var spoilers = []struct {
 	promise, how string
 	spoil        func(*sample)
