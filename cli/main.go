@@ -86,7 +86,7 @@ func newParser(into *commands, flags ModelFlags, options ...kong.Option) (*kong.
 	}
 	return kong.New(into, append(options,
 		kong.Name("baton"),
-		kong.Description("Serve a model as a pipeline of processes that can join, leave, die or move in mid-generation."),
+		kong.Description(conventionsHelp),
 		kong.DefaultEnvars("BATON"),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 120}),
 		helpGroups,
