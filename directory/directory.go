@@ -4,6 +4,10 @@
 // the last, or one of a new incarnation. docs/guarantees.md says what that rests on.
 // The one rule that fencing rests on: a name gets its next holder only after [Lease.Remaining] has
 // reached zero for the last holder, or that holder has released it.
+//
+// To replace etcd, implement [Directory]. Cordons and shares also need [ControlStore], and lasting books of answers
+// [BookStore]. A large fleet wants [DealStore], so that gateways agree on cells, and [Usher], so that new nodes do not
+// all try for one name.
 package directory
 
 import (

@@ -24,7 +24,7 @@ Paths are in `go.etcd.io/etcd/server/v3`.
 
 **Compaction.** We compacted an operator's whole store to five minutes. Never compacting is no safer: etcd's default retention is 0, which is off (`embed/config.go`), and its quota is 2 GiB (`storage/quota.go`), so renewals would fill it for everyone. A flag would leave one of the two defaults wrong. Now the reaper compacts only a store with no key outside its prefix. Otherwise it checks that someone else does, and logs an error if not.
 
-**A backup restored to all members.** In the test, epoch 10 was granted after epoch 18, which had 5.6 s left. No member can tell that every disk is old, but any client that saw the lost history can. So members that resume from disk now grant nothing for one lease. The price is that claims wait one lease after most members restart; renewals do not. Marking the data folder by its inode would have missed disk snapshots. Links now check the instance as well as the epoch, for the cases that remain (see [the limits](../docs/directory.md#limits)).
+**A backup restored to all members.** In the test, epoch 10 was granted after epoch 18, which had 5.6 s left. No member can tell that every disk is old, but any client that saw the lost history can. So members that resume from disk now grant nothing for one lease. The price is that claims wait one lease after most members restart; renewals do not. Marking the data folder by its inode would have missed disk snapshots. Links now check the instance as well as the epoch, for the cases that remain (see [the limits](../docs/limits.md#the-directory)).
 
 **A long lease, cut off during a wipe.** In the test, its name was granted 3.95 s early. A wiped store cannot know the lease, but every gateway that could route to the holder has watched its record. Records now carry their lease, and a watch that finds a new incarnation extends the quiet time to the longest that it knew.
 
@@ -51,7 +51,7 @@ Paths are in `go.etcd.io/etcd/server/v3`.
 | --- | --- | --- |
 | `CLOCK_BOOTTIME` counts through a suspend, and a timerfd takes it | `clock_getres(2)`, `timerfd_create(2)` | Holds. A time of zero disarms the timer, which `Alarm.Set` avoids |
 | On macOS, `CLOCK_MONOTONIC_RAW` counts through sleep | Apple's `clock_gettime(3)`, as quoted in public source files | Holds by that text. Not run |
-| Two clocks differ in rate by at most 0.4% | `clock_getres(2)`: NTP adjusts this clock. `chrony.conf(5)`: `maxslewrate` defaults to 8.3% | **Not with chrony's default**, while it corrects a large error. [deploy.md](../docs/deploy.md) now gives the setting. Linux's raw clock does not count a suspend and has no timerfd, and a margin of 17% would come off every lease and permit |
+| Two clocks differ in rate by at most 0.4% | `clock_getres(2)`: NTP adjusts this clock. `chrony.conf(5)`: `maxslewrate` defaults to 8.3% | **Not with chrony's default**, while it corrects a large error. [deploy.md](../docs/guides/deploy.md) now gives the setting. Linux's raw clock does not count a suspend and has no timerfd, and a margin of 17% would come off every lease and permit |
 | With one thread, the network is polled only when nothing can run, or by the monitor thread every 10 ms | `findRunnable` and `sysmon` in `runtime/proc.go` | Holds. `Alarm.Yield` has a test |
 | An ordinary system call wakes the monitor thread, and a raw one does not | The uses of `sysmonwait` in `runtime/proc.go` | Holds. Unwoken, it sleeps until the next Go timer, which in a stage is the lease's, at most 400 ms off. So a call that was expected to be short and computes for long can hold up heartbeats for that long, and may cost a failover |
 

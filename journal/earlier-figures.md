@@ -14,7 +14,7 @@ These stood in the manual until they were out of date. Waits are the worst extra
 | Drains | 200 | **223**; 75; 77 | 1,004; 732; 1,108 |
 | Is killed | 300 | **465; 449; 438** | 986; 1,687; 1,486 |
 
-One later run, with [quicker catching up](../docs/capacity.md#standbys), gave **469**, 365, 300, 65 and **391** ms. When the zone had gateways too (`whole-zone`), its kill cost **688** ms and its silence **1,070**, against goals of 400 and 500.
+One later run, with [quicker catching up](../docs/capacity.md#bandwidth), gave **469**, 365, 300, 65 and **391** ms. When the zone had gateways too (`whole-zone`), its kill cost **688** ms and its silence **1,070**, against goals of 400 and 500.
 
 ## 160 stages on separate machines
 
@@ -157,7 +157,7 @@ In `whole-zone` the zone has gateways too. With each event played alone, its kil
 
 `bench/fleet-cost.sh` compares fleets of different sizes at the same load for each stage, on one 32-core host. Each figure is one run.
 
-| | 160 stages | 1,000, undivided | 1,000, in [cells](../docs/cells.md) |
+| | 160 stages | 1,000, undivided | 1,000, in [cells](../docs/architecture.md#cells) |
 | --- | --: | --: | --: |
 | Sockets of a gateway | 330 | 2,004 | 384 |
 | Sockets of a stage | 15 | 73 | 17 |

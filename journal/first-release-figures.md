@@ -3,7 +3,7 @@
 These runs were the figures page of 24fc50b. [The current figures](../docs/performance.md) replace them.
 
 All figures are from 32-core AMD EPYC guests, with the whole cluster and its load on one machine, over
-loopback. [Many machines](fleet-runs.md) and [the directory](../docs/directory.md) have their own. *Extra wait* is the time
+loopback. [Many machines](fleet-runs.md) and [the directory](../docs/guides/repair-directory.md) have their own. *Extra wait* is the time
 between two tokens, less the model's step delays. The **baseline** is commit 1dc0936.
 
 ## The referee's workloads

@@ -73,7 +73,7 @@ These figures are from one run each at commit 17d4cb9, on machines of one core. 
 
 ### Faults
 
-Six machines are set up as in [deploy.md](../docs/deploy.md): each has four stages, and three also have a directory member and a gateway. 90 streams kept those three about 90% busy.
+Six machines are set up as in [deploy.md](../docs/guides/deploy.md): each has four stages, and three also have a directory member and a gateway. 90 streams kept those three about 90% busy.
 
 | Fault | Extra wait | Notes |
 | --- | --: | --- |

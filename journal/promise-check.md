@@ -79,7 +79,7 @@ It also read c26d72b and d154d00. No promise broke by any of these:
 | | What, at d154d00 | Evidence |
 | --: | --- | --- |
 | 1 | A gateway that is behind stays in rotation, and `deploy/haproxy.cfg` retries 503 but not 429. So clients get its 429s while other gateways have room, and `leastconn` sends it more as it empties | By reading |
-| 2 | With a transport that cannot prove an exit, a kill costs two permits. [Extending](../docs/extending.md) says one | In the simulator, the median wait went from 142 to 267 ms |
+| 2 | With a transport that cannot prove an exit, a kill costs two permits. [Extending](../docs/engines.md) says one | In the simulator, the median wait went from 142 to 267 ms |
 | 3 | "No failover if that takes under two permits" overstates: silence counts from the last frame, and redials back off | In the simulator, dials refused for 140 ms cost no failover in 60 resets, and for 160 ms cost 6 |
 | 4 | The simulator's probe for refusals counts any kind, where it counted only overload | A gateway that answers 503 when behind passes it, and failed the old one. Of seven other planted faults, the new probe catches all and the old one six |
 

@@ -2,6 +2,9 @@
 //
 // A transport knows nothing of names, epochs or retries. A connection may break at any time and
 // lose the frames in flight; the layer above reconnects and sends them again.
+//
+// To use your own, set it as Node.Transport on every node, and test it with package transporttest. It must authenticate
+// its peers, since baton trusts every frame. Key.Derive of package key gives it a secret.
 package transport
 
 import (

@@ -9,6 +9,10 @@
 // whatever it has saved.
 //
 // Calls travel on [endpoint.Link]s, so no reply is taken from a holder that has been replaced.
+//
+// During a move, the state is the old holder's until a spare has restored it and said so. It is lost only if the
+// process that has it crashes, or loses its lease. If a spare stops, freezes or fails to restore it, that spare's
+// [Serve] fails, and the next one gets the state.
 package call
 
 import (

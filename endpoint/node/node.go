@@ -3,6 +3,14 @@
 // One lock guards the link table and the machine. Whichever goroutine has an event (a connection's reader,
 // the timer, a caller of Do) takes it, applies that event and others that wait, lets go, and writes what
 // came of them. So on a node that keeps up, a frame crosses no channel on its way through the process.
+//
+// Nothing that keeps a node alive waits behind its other work. Events wait for the lock in four queues: reads such as
+// /pulse and /metrics; clients' requests; the node's own timer, lease and jury; and frames from other nodes. Each turn
+// gives every queue about a millisecond, so a flood of requests delays only other requests. A lease is renewed without
+// the lock, but a node that is stuck in one turn stops renewing, so that it is replaced.
+//
+// A dial names the process and epoch that it expects, and any other process refuses it. So a stale address costs one
+// failed dial.
 package node
 
 import (

@@ -6,6 +6,18 @@
 // Gateways, stages and the directory all have copies. A copy only ever moves forward, and
 // [Book.With] joins any two. So no copy is the master, and it does not matter in what order they meet.
 // A value is never changed in place, so it can be shared.
+//
+// For example, one stage runs on the machines a, b and c:
+//
+//   - a starts, and writes 7f on page 1.
+//   - b gets c4. That is a tie, so the older answer stands, and b is kept out. If both ran on one machine, processes
+//     would count.
+//   - c gets c4 too, which replaces the page. The pages that only a had signed are erased, and the streams of a fail.
+//   - a is repaired, and the three write the other pages until all are final. They must run at the same time for that.
+//     It takes about 45 s if a position takes 50 µs, and two hours at 20 ms.
+//   - The memory of b goes bad, and it fails page 90. That page is marked as having found a fault.
+//   - Everything loses power, and only b comes back. It reads the book from the directory, and fails page 90 again.
+//     Before it gets work, a process must answer the first page, every marked page, and as many more as take 50 ms.
 package book
 
 import (

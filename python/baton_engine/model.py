@@ -118,7 +118,13 @@ StateT = TypeVar("StateT", bound=State)
 
 @dataclass(slots=True)
 class Step(Generic[StateT]):
-    """The next positions of one generation: one while it decodes, many in a prompt."""
+    """The next positions of one generation: one while it decodes, many in a prompt.
+
+    In a large call, inputs and outputs are views of memory that is shared with baton, and so is the data
+    of State.extend. Finish writing outputs before run returns, and copy what you want to keep. A kept
+    view, or an array made from one, never changes, but calls go through the slower socket while it lives.
+    After the process forks within a large call, they do so for good.
+    """
 
     state: StateT
     position: int

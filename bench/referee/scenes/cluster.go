@@ -158,7 +158,7 @@ func names(nodes []*node) (names []string) {
 // finish hangs up, checks that nothing is left, and stops the cluster in good order so that its record is whole.
 func (s *scene) finish() {
 	s.hangUp()
-	// commands.md: "If no peer takes the results of a stream that was cut, the stage stays until 37 s after the cut".
+	// As "baton stage --help" says, a stage with no peer stays until 37 s after its last stream was cut.
 	// All peers leave together here. Two more seconds are for exiting.
 	resultsKeptUntil := s.now() + 39*time.Second
 	s.checkFreed("every client hung up")

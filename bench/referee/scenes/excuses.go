@@ -8,36 +8,36 @@ import (
 )
 
 // An effect is what the documents let a fault cost. Every excuse that a rule makes is one of these,
-// and each quotes the words that grant it, from docs/guarantees.md unless another page is named.
+// and each quotes the words that grant it. test/manual checks that the page still has them.
 type effect string
 
 const (
-	// "After the loss of any one process, replica or machine that leaves a healthy peer", the next
+	// guarantees.md: "After the loss of any one process, replica or machine that leaves a healthy peer", the next
 	// token comes within 5 s. It excuses nothing.
 	covered effect = "covered"
 	// A drain, a move, a join, a reset, or a cut that other stages bridge. It excuses nothing.
 	planned effect = "planned"
-	// "A directory member, the leader included: Nothing." "The whole directory is down, cut off or wiped: Nothing".
+	// guarantees.md: "A directory member, the leader included | Nothing".
+	// guarantees.md: "The whole directory is down, cut off or wiped | Nothing".
 	memberLost effect = "member lost"
-	// "Its streams are cut, which is a definite failure." http.md: "A starting gateway lets clients
-	// wait for up to 0.7 s, and then answers 503."
+	// guarantees.md: "Its streams are cut, which is a definite failure."
+	// http.md: "A gateway that is starting holds a request for up to 0.7 s, and then answers 503."
 	gatewayDead effect = "gateway dead"
-	// "Only the client or its proxy can notice. If it wakes, it claims its name
+	// guarantees.md: "Only the client or its proxy can notice. If it wakes, it claims its name
 	// again and goes on with the streams that still have a client."
 	gatewayFrozen effect = "gateway frozen"
-	// "It refuses new requests with 503 and, if there is another gateway, cuts its resumable streams as if
-	// it had died. [...] Other streams wait for the cut to heal, and fail after 29 s."
+	// guarantees.md: "it refuses new requests with 503. If other gateways may reach the stages, it cuts its resumable
+	// streams, after 0.5 to 5 s. Other streams wait for the cut to heal, and fail after 29 s"
 	gatewayCutOff effect = "gateway cut off"
-	// http.md: "If there is another gateway, a draining one cuts its resumable streams one by one over 450 ms."
+	// http.md: "A draining gateway cuts its resumable streams if another can take them"
 	gatewayDraining effect = "gateway draining"
-	// "With no live replica of a stage, new requests are refused, and accepted ones wait that long
-	// for one."
+	// guarantees.md: "With no live replica of a stage, new requests are refused. Accepted ones wait 29 s for one"
 	outage effect = "outage"
-	// As memberLost, except that epochs "start small again" (directory.md).
+	// As memberLost, but for epochs. guides/repair-directory.md: "After a reset they start small again"
 	wiped effect = "wiped"
-	// "After larger losses, generations go on as fast as the survivors can rebuild, or fail."
+	// guarantees.md: "After larger losses, generations go on as fast as the survivors can rebuild, or fail."
 	larger effect = "larger loss"
-	// capacity.md: "A request gets 429, with `Retry-After` and the cause, if the gateway or every replica of some stage is at a limit".
+	// guides/overload.md: "A refused request gets 429, with the cause in its message and a `Retry-After`"
 	atLimit effect = "at a limit"
 )
 

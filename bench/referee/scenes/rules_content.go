@@ -71,7 +71,7 @@ var (
 	interrupted = regexp.MustCompile(`^r?t*(e|fu?)?$`)
 )
 
-// http.md: "A stream that has been silent for 20 s sends a comment."
+// http.md: "A stream that has been silent for 20 s sends an event with no text."
 const plainSilence = 20 * time.Second
 
 func flawIn(r *Request, a *Attempt) string {

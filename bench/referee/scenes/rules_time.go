@@ -137,7 +137,7 @@ func mustRefuse(rec *Record, v *Verdict) { turnsAway(rec, v, outage) }
 
 func turnsAway(rec *Record, v *Verdict, when effect) {
 	for r, a := range rec.attempts() {
-		// http.md: in a resume, "the rest may be only the ending". That needs no stage.
+		// Of a resume, http.md: "The reply is the rest, which may be only the ending". That needs no stage.
 		if a.Seen == len(r.Want.Tokens) && a.completed() {
 			continue
 		}

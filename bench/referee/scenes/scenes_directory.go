@@ -105,7 +105,7 @@ func (s *scene) wipe(emptied []*node, meanwhile func()) {
 	s.undone(f)
 }
 
-// wipeUnnoticed checks repair-directory.md: "Running processes claim their names again, and keep their work."
+// wipeUnnoticed checks guides/repair-directory.md: "Running processes claim their names again, and keep their work."
 func (s *scene) wipeUnnoticed(emptied []*node) {
 	before, failovers := s.settle(), s.failovers()
 	s.wipe(emptied, func() {})

@@ -137,7 +137,7 @@ func gatewayLosses(s *scene) {
 		cutFrom(s.all()),
 		func() { s.cut(memberLost, 8*time.Second, testbed.BothWays, one(gateway()), s.role(testbed.Directory)) },
 		cutFrom(s.role(testbed.Stage)),
-		func() { // detection.md: a witness that reaches a stage "carries the gateway's link to it", so this excuses nothing
+		func() { // architecture.md: "that witness carries the gateway's messages to it", so this excuses nothing
 			s.cut(planned, 8*time.Second, testbed.BothWays, one(gateway()), s.holders(s.random.IntN(stages)))
 		},
 		func() { // It reaches only the first stage, which cannot bridge to the third. Routes need no such link, so the other gateway serves.

@@ -6,6 +6,18 @@
 // It belongs if the directory has no seat for its name at another address. It is current if its disk
 // is sound and those who could have seen its log get further have not. Before it starts etcd it asks
 // the others how they stand, and [decide] picks a course. Before it serves, it compares its data with theirs.
+//
+// What that comes to:
+//
+//   - A member whose folder is a copy waits for a leader, or for all other members.
+//   - After most members restart, names are kept. New claims wait one lease, and up to 10 s more if a member is
+//     missing. Nodes that need a name serve as guests until most gateways have reached the members, or half have
+//     restarted.
+//   - If most return with old disks, the first node that has seen newer data makes them forget all names. A gateway
+//     remembers that in its history folder, also across resets. Running nodes claim their names again, and keep their
+//     work.
+//   - If most start empty and meet none with data, running nodes claim their names again too. New ones serve as guests
+//     until all gateways have reached the members.
 package member
 
 import (

@@ -2,6 +2,14 @@
 //
 // Only a failure that a holder lived to report is evidence, and can convict. A process that just
 // vanishes may have been killed. That isolates a request and counts towards its flat limits, but bars nothing.
+//
+// After each failure a request runs in a smaller batch, and at last alone. Two new tokens clear its record. Copies of a
+// request share one count, but each can end one more process before it is recognised. A request whose state fails four
+// exports or imports goes on with no standby.
+//
+// An earlier stage that computes wrongly can make good requests fail too. So those stages are checked before a prompt
+// is barred, and the bar is lifted if one of them is shut out later. docs/guarantees.md has the counts that clients
+// see.
 package blame
 
 import (

@@ -4,6 +4,15 @@
 // makes a [Draft] of the next, and the first to store one wins. Two gateways have different deals for a moment after
 // that, or while one is cut off. They then share some stages, as all gateways of a small fleet do, so no promise rests
 // on agreement. See journal/dividing-into-cells.md and journal/one-deal-of-cells.md.
+//
+// Gateways also keep the deal in their history folders. When machines join, cells are evened out within a minute. Few
+// other machines move, and running streams keep their stages. When machines are lost, nothing moves for 5 minutes.
+// Meanwhile a cell borrows the next one's replicas of a stage of which it has fewer than two healthy ones, or has them
+// all on one machine or in one zone. If a cell has no gateway left, the next cell's gateways take its stages over, with
+// or without the directory.
+//
+// A starting gateway gives 503, also to resumes, until it has reached a stage. In a large fleet it first waits until
+// stages stop arriving, for at most a minute.
 package cells
 
 import (

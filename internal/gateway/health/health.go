@@ -4,6 +4,26 @@
 // Evidence is about an edge between two things that fail separately: this gateway, the directory, a
 // machine, a holder or a request. Silence may be the gateway's own fault, a dead link has two ends,
 // and an error may be the request's. So each kind is judged by what the others show.
+//
+// When a heartbeat is late, the gateway first makes sure that most machines answer it, or that its lease is renewed. It
+// then asks two witnesses to dial the holder. A holder with no peer always keeps its work. Otherwise:
+//
+//   - If the witnesses cannot reach it either, it loses its work after one permit, or after 1.8 s if its connection was
+//     reset and is being made again. A whole machine may pause for 150 ms, unless its zone is silent too. A silent
+//     zone's holders are all judged together.
+//   - If one reaches it, it keeps its work, and that witness carries the link until a direct connection works again. It
+//     loses its work after 1.8 s if it has no lease or sends no heartbeat.
+//   - If there is no third machine, it loses its work after 1.8 s, unless a holder beside the gateway can carry the
+//     link.
+//   - If only holders on the gateway's own machine answer, it loses its work after 1.8 s, or after 30 s if no other
+//     machine is renewing the gateway's lease.
+//   - If nothing answers, the gateway is probably cut off, and blames nobody. Its streams pause within a second, since
+//     their clients may be resuming elsewhere, and also for the last 0.6 s of its lease. After about 3 s with no
+//     renewal, it cuts its resumable streams and refuses new requests.
+//
+// Lost packets and a busy gateway add little to those times. A machine that has just paused gets three times the length
+// of its pauses, unless its zone is silent. One whose host withholds half of its CPU gets about 0.3 s more. Permits
+// grow where many holders share a core.
 package health
 
 import (

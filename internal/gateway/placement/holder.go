@@ -2,6 +2,15 @@
 // It also says whether a request can be admitted at all. It starts nothing.
 //
 // Each gateway chooses alone, from the directory and from its holders' reports.
+//
+// A new generation goes to a lightly loaded replica, or to one that has cached the start of its prompt. A gateway
+// prefers the zones that it measures to be near, until they are clearly busier than the far ones. Gateways take turns
+// for the same room, so many of them admit a burst as one would.
+//
+// Admission usually expects an answer as long as recent ones. A position costs its state and its activation, but
+// activations that are over half the size of the state count for at most 256 MiB a request. A request's fields count
+// three times their size, and tools about 14 times. An output token also costs 8 bytes for each log-probability, or 2
+// KiB if the request has a field of the model's own.
 package placement
 
 import (

@@ -4,6 +4,15 @@
 // The front is the gateway that has the client, and the back is the generation's owner. All streams between
 // two gateways share one link, so their tokens share its writes. To the back, the front is a client that can
 // resume. If the back is lost, the front does resume, and its own client notices only a wait.
+//
+// That wait is about 0.5 s after a freeze, or 2.5 s if all of that cell's gateways are silent. A front that has had no
+// answer from any gateway for 3 s cuts a resumable stream, so that its client goes on elsewhere. The trace and the
+// usage record stay at the front, and sums of metrics over gateways count the request once.
+//
+// A full cell relays only to one that is under 90% full, and otherwise refuses. A request that is too large for a
+// cell's stages goes to a cell that can hold it. A proxy or a Go client that lists the gateways is told to send the
+// request to the other cell itself, and its retries and resumes go straight there. For any other client's retry with a
+// ticket, every cell is asked for the earlier try.
 package relay
 
 import (

@@ -3,6 +3,8 @@
 //
 // Each gateway keeps a copy. It adds what it sees itself, and merges in what other gateways and its
 // own files tell it. Merging in any order gives the same result, so no copy is the master.
+//
+// Incidents outlast a reset of the directory, unless its addresses change while all gateways restart.
 package chronicle
 
 import (
