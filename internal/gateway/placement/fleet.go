@@ -19,11 +19,12 @@ type Replica struct {
 	// Homed counts this gateway's generations whose home this is.
 	Homed int
 
-	zone     string      // of its first holder
-	place    int         // on the ring
-	distance float64     // from the gateway's point on it; see nearGateways
-	stages   [][]*Holder // two for a stage while it moves
-	partners []*Replica  // see partnersOf
+	zone        string      // of its first holder
+	place       int         // on the ring
+	placeInZone int         // how many of its zone's replicas come before it there
+	distance    float64     // from the gateway's point on it; see nearGateways
+	stages      [][]*Holder // two for a stage while it moves
+	partners    []*Replica  // see partnersOf
 	// crowding is the waiting work for each core of its busiest machine.
 	crowding time.Duration
 	// floor is its latest floorOf. Work that has been placed since can only have raised that, but a report may have lowered it.
@@ -68,7 +69,7 @@ func (r *Replica) Abandoned() bool {
 	return !r.mostly(func(h *Holder) bool { return h.Verdict == health.Serving || h.Verdict == health.Suspect })
 }
 
-// Fleet is the holders of one model that a gateway lists. Its replicas form a ring, in the order of their numbers.
+// Fleet is the holders of one model that a gateway lists. Its replicas form a ring: see sortRing.
 type Fleet struct {
 	// NoZoneReserve keeps room only for the loss of a machine, however many zones there are.
 	NoZoneReserve bool
@@ -166,12 +167,26 @@ func (f *Fleet) Set(holders []*Holder, machines bool, rank, gateways int) {
 		}
 	}
 	f.breadth = breadthOf(f.staying)
-	slices.SortFunc(f.ring, func(a, b *Replica) int { return cmp.Compare(a.Number, b.Number) })
+	f.sortRing()
 	for i, r := range f.ring {
 		r.place, r.partners = i, nil
 		r.distance = f.apart(i, rank*len(f.ring)/gateways) * max(float64(gateways)/nearGateways, 1)
 		r.distance *= max(r.distance, 1)
 	}
+}
+
+// sortRing spaces each zone's replicas evenly round the ring, in the order of their numbers. A gateway keeps to one part
+// of the ring, and neighbouring numbers tend to share a zone. Its loss would otherwise stop all of some gateways' streams
+// and none of the others', and the last stream waits for the busiest gateway.
+func (f *Fleet) sortRing() {
+	slices.SortFunc(f.ring, func(a, b *Replica) int { return cmp.Compare(a.Number, b.Number) })
+	sizes := map[string]int{}
+	for _, r := range f.ring {
+		r.placeInZone = sizes[r.zone]
+		sizes[r.zone]++
+	}
+	share := func(r *Replica) float64 { return (float64(r.placeInZone) + 0.5) / float64(sizes[r.zone]) }
+	slices.SortFunc(f.ring, func(a, b *Replica) int { return cmp.Or(cmp.Compare(share(a), share(b)), cmp.Compare(a.zone, b.zone)) })
 }
 
 // apart is how far two places on the ring are from each other, from 0 to 1.

@@ -247,6 +247,43 @@ func TestAZonesLossGivesEverySurvivorAboutTheSameShare(t *testing.T) {
 	}
 }
 
+// Machines start one after another, so runs of numbers share a zone.
+func TestEveryGatewayHasItsStreamsInAllZones(t *testing.T) {
+	const replicas, gateways, streams = 42, 7, 1200
+	for _, inARow := range []int{1, 4, 14} {
+		fleets, views := make([]*placement.Fleet, gateways), make([][]*placement.Holder, gateways)
+		byZone := make([][3]int, gateways)
+		for rank := range gateways {
+			fleets[rank], views[rank] = newFleet(replicas, rank, gateways, ownHost)
+			for _, h := range views[rank] {
+				h.Zone = fmt.Sprint(h.Replica / inARow % 3)
+			}
+			fleets[rank].Set(views[rank], true, rank, gateways)
+		}
+		for i := range streams * gateways {
+			rank := i % gateways
+			route, err := place(fleets[rank])
+			if err != nil {
+				t.Fatal(err)
+			}
+			byZone[rank][route[0].Replica/inARow%3]++
+			for _, h := range route {
+				run(h, 1)
+				for other, view := range views {
+					if other != rank {
+						view[h.Instance-1].Report.Others++
+					}
+				}
+			}
+		}
+		for rank, counts := range byZone {
+			if slices.Max(counts[:]) > streams/2 {
+				t.Errorf("with %d numbers in a row in each zone, gateway %d has %v streams in them", inARow, rank, counts)
+			}
+		}
+	}
+}
+
 func TestChanceSpreadsAGatewayNoWiderInALargeFleet(t *testing.T) {
 	const replicas, gateways, rank = 250, 40, 20
 	random := rand.New(rand.NewPCG(2, 2))

@@ -31,7 +31,7 @@ func (f *Fleet) partnersOf(home *Replica) []*Replica {
 	least := math.MaxInt
 	start, near, shift := home.place, (len(f.ring)-max(len(f.ring)/2, maxPartners))/2, 0
 	if f.zones {
-		start, near, shift = 0, -1, f.placeInZone(home)
+		start, near, shift = 0, -1, home.placeInZone
 	}
 	for steps := range f.ring {
 		r := f.ring[(start+steps)%len(f.ring)]
@@ -54,16 +54,6 @@ func (f *Fleet) partnersOf(home *Replica) []*Replica {
 		home.partners[i] = safest[((2*i+1)*len(safest)/(2*len(home.partners))+shift)%len(safest)]
 	}
 	return home.partners
-}
-
-// placeInZone returns how many of its zone's replicas come before one on the ring.
-func (f *Fleet) placeInZone(home *Replica) (place int) {
-	for _, r := range f.ring[:home.place] {
-		if r.zone == home.zone {
-			place++
-		}
-	}
-	return place
 }
 
 // sharedRisk is higher the more likely it is that some stage of two replicas is lost at once.
