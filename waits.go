@@ -66,6 +66,7 @@ type prompts struct{ count, tokens int }
 type troubles struct {
 	list            []trouble
 	awakeAt, lookAt clock.Time
+	heldUntil       clock.Time // the end of the latest hold in the list
 	prompts         prompts
 }
 
@@ -98,6 +99,10 @@ func (g *Gateway) lookForTrouble(now clock.Time) {
 		return
 	}
 	g.notePause(now)
+	if hold := g.owner.LatestHold(); hold.To > t.heldUntil {
+		t.heldUntil = hold.To
+		t.note(trouble{span: span{hold.From, hold.To}, cause: "the gateway held its streams back, since " + hold.Why})
+	}
 	since := span{t.lookAt, now}
 	if since.length() < notableWait {
 		return

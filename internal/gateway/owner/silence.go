@@ -20,10 +20,13 @@ type Silence struct {
 	WaitedFor string
 }
 
-// RevokeSilent is [Owner.Revoke] for a holder that has stopped answering.
+// RevokeSilent is [Owner.Revoke] for a holder that has stopped answering. One that has lost its work may be
+// judged again for a resume's sake, which its moves did not wait for.
 func (o *Owner) RevokeSilent(p *Peer, silence Silence) {
 	o.Revoke(p, stoppedAnswering)
-	p.silence = silence
+	if !p.evicted || p.running > 0 {
+		p.silence = silence
+	}
 }
 
 // silence is zero unless that is why the binding is replaced.

@@ -94,6 +94,9 @@ func (o *Owner) Reinstate(p *Peer, now clock.Time) {
 	}
 }
 
+// Withholds reports what [Owner.Withhold] was last told.
+func (o *Owner) Withholds() bool { return o.withholds }
+
 // Withhold says whether generations wait for their next input.
 func (o *Owner) Withhold(withhold bool) {
 	ends := o.withholds && !withhold

@@ -28,12 +28,42 @@ func (s *Gateway) hasOthers() bool {
 	return slices.ContainsFunc(s.view.gateways, func(name string) bool { return name != s.Name() })
 }
 
+// Hold is a time in which the gateway gave its streams no input.
+type Hold struct {
+	From, To clock.Time
+	// Why is a clause for people to read.
+	Why string
+}
+
+// LatestHold is zero if there has been none. One that lasts ends at the latest look.
+func (s *Gateway) LatestHold() Hold { return s.hold }
+
+// holdInput keeps steps from starting that another might run again: a resume beyond a cut, or an heir if leases
+// end while the steps are on their way.
+func (s *Gateway) holdInput(now clock.Time) {
+	why := ""
+	switch {
+	case s.health.Outnumbered(now) && s.hasOthers():
+		why = "most machines were silent"
+	case s.health.LeaseRunsOut(now):
+		why = "its lease was running out"
+	}
+	switch {
+	case s.Withholds():
+		s.hold.To = now
+	case why != "":
+		s.hold = Hold{now, now, why}
+		if s.Live() > 0 {
+			s.config.Logger.Warn("holding streams back", "because", why)
+		}
+	}
+	s.Withhold(why != "")
+}
+
 // sendAway ends the stuck generations that can be resumed. Their clients could not tell that from a slow model.
 //
 // One that comes back with no new token stays, so that gateways cannot pass a client round for ever.
 func (s *Gateway) sendAway(now clock.Time) {
-	// A resume beyond the cut would run the next steps again, and so would an heir if leases end while they are on their way.
-	s.Withhold(s.health.Outnumbered(now) && s.hasOthers() || s.health.LeaseRunsOut(now))
 	if !s.sendsAway() {
 		return
 	}

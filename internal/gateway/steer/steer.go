@@ -97,6 +97,7 @@ type Gateway struct {
 	ledger      blame.Ledger
 	warnings    []*wire.Warning // unsent
 	checks      checks
+	hold        Hold
 	sentAway    map[departure]clock.Time
 	searches    map[uint64]*search // by generation
 	scouts      []*scout

@@ -22,6 +22,7 @@ func (s *Gateway) lookAtHolders(now clock.Time) {
 		s.fleet.Survey(now)
 	}
 	s.observeLoad(now)
+	s.holdInput(now)
 	s.sendAway(now)
 	s.tendIntroductions(now)
 	late = s.tendQuestions() || late

@@ -192,7 +192,7 @@ var healthMutants = []policyMutant{
 		{"gateway/health/witnesses.go", "s.Unleased(now)-s.Silence(now)", "0*s.Silence(now)"},
 	}},
 	{"no input as the lease runs out", "TestAZoneThatIsCutOffWithItsGatewayEndsItsStepsInTime", []patch{
-		{"gateway/steer/cutoff.go", " || s.health.LeaseRunsOut(now)", ""},
+		{"gateway/steer/cutoff.go", "case s.health.LeaseRunsOut(now):", "case false:"},
 	}},
 	{"hearing nothing", "TestGatewayThatHearsNothingHandsItsStreamsOnQuickly", []patch{
 		{"gateway/health/reach.go", "missed := unheard", "var missed *Holder"},

@@ -82,6 +82,22 @@ func TestAZoneThatIsCutOffWithItsGatewayEndsItsStepsInTime(t *testing.T) {
 	}
 }
 
+func TestAGatewaySaysWhyItHoldsItsStreamsBack(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, replicas(6), twoGateways, ownMachines, slowSteps)
+	c := s.streamingVia(s.liveGateways()[0], 400)
+	gateway := c.stream.gateway
+	before, cutAt := gateway.owner.LatestHold(), gateway.clock()
+	heal := s.partFrom(gateway)
+	s.await("a hold", gateway.owner.Withholds)
+	s.runFor(100 * time.Millisecond)
+	hold := gateway.owner.LatestHold()
+	s.expect(before.To < cutAt && hold.From > cutAt && hold.To-hold.From >= 80*time.Millisecond && hold.Why == "most machines were silent",
+		"the cut was at %v, and the holds are %+v and %+v", cutAt, before, hold)
+	heal()
+	s.awaitRightAnswer(c)
+}
+
 // stepsAgainInCutZone cuts a gateway off with some machines, for longer than a lease.
 func stepsAgainInCutZone(t *testing.T, seed uint64, machines int, stepDelay time.Duration) int {
 	t.Helper()
