@@ -2,7 +2,6 @@ package resume
 
 import (
 	"errors"
-	"os"
 	"time"
 )
 
@@ -31,7 +30,6 @@ const (
 	paceMemory = 32
 )
 
-var noDrain = os.Getenv("NODRAIN") != ""
 var errLagging = errors.New("the gateway lags behind its peers")
 
 // peerGroup is the gateways that can take over each other's state without relaying.
@@ -149,7 +147,7 @@ func (w *watch) shed(g *gateway) {
 		return
 	}
 	var stall time.Duration
-	if g.unsteady() && !noDrain {
+	if g.unsteady() {
 		stall = g.record.nextDelay()
 	}
 	for c := range g.connections {
