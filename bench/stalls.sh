@@ -1,8 +1,9 @@
 #!/bin/bash
 # Prints what streams wait, and how many a proxy moves, when machines stall as on a busy host. Nothing is lost for good.
 # Usage: bench/stalls.sh gateways|proxy, with bin/baton and bin/referee built. It needs Linux, root, nft and jq.
-#   gateways  two of twelve stop about every 1.5 s, with their packets to the proxy: mostly for 150 to 300 ms, at times for up to 600
-#   proxy     the proxy loses the packets of a random half to five sixths of them, for 300 to 700 ms, about every 3 s
+#   gateways  two of twelve stop about every 1.5 s, with their packets to the proxy
+#   proxy     the proxy loses the packets of a random half to five sixths of them, about every 3 s
+# Most stalls last 150 to 300 ms, and one in six up to 600.
 set -eu
 [ -n "${OWN_NETWORK:-}" ] || OWN_NETWORK=1 exec unshare --net "$0" "$@"
 # shellcheck source=bench/lib.sh
@@ -20,13 +21,14 @@ mapfile -t gateways < <("$baton" status --dir "$work/cluster" --json | jq -r '.g
 curl -sf --retry 20 --retry-all-errors --retry-delay 1 -o /dev/null 127.0.0.1:8000/ready
 
 pause() { sleep "$(($1 + RANDOM % ($2 - $1)))e-3"; }
+stall() { if ((RANDOM % 6)); then pause 150 300; else pause 300 600; fi; }
 
 stall_gateway() {
 	RANDOM=$((${SEED:-1} + $3))
 	while ((SECONDS < seconds - 3)); do
 		nft add element inet stalls ports "{ $2 }"
 		kill -STOP "$1"
-		if ((RANDOM % 6)); then pause 150 300; else pause 300 600; fi
+		stall
 		kill -CONT "$1"
 		nft delete element inet stalls ports "{ $2 }"
 		pause 400 2000
@@ -38,7 +40,7 @@ stall_proxy() {
 		local count=$((6 + RANDOM % 5)) first=$((RANDOM % 12)) ports=() i
 		for ((i = 0; i < count; i++)); do ports+=("${gateways[(first + i) % 12]#* },"); done
 		nft add element inet stalls ports "{ ${ports[*]} }"
-		pause 300 700
+		stall
 		nft flush set inet stalls ports
 		pause 1500 3500
 	done

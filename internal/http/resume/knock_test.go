@@ -201,7 +201,7 @@ func TestWhenMostOfALargeFleetStallsAtOnceOurOwnNetworkIsBlamed(t *testing.T) {
 		kernels, s := onManyMachines(t, 12, 2*ms)
 		for i, k := range kernels[:8] {
 			time.AfterFunc(495*ms, k.unplug)
-			time.AfterFunc(1100*ms-time.Duration(i)*30*ms, k.plugIn) // TCP repairs each connection in its own time
+			time.AfterFunc(795*ms-time.Duration(i)*10*ms, k.plugIn) // TCP repairs each connection in its own time
 		}
 		wantWhole(t, s, 0)
 	})
@@ -211,7 +211,7 @@ func TestMachinesThatAreLostTogetherAreLeftAtOnceUnlessTheyAreMostOfALargeFleet(
 	for _, c := range []struct {
 		lost, of int
 		longest  time.Duration
-	}{{4, 12, 210 * ms}, {6, 12, 210 * ms}, {3, 4, 210 * ms}, {11, 12, 760 * ms}} {
+	}{{4, 12, 210 * ms}, {6, 12, 210 * ms}, {3, 4, 210 * ms}, {11, 12, 410 * ms}} {
 		synctest.Test(t, func(t *testing.T) {
 			kernels, s := onManyMachines(t, c.of, 2*ms)
 			for _, k := range kernels[:c.lost] {

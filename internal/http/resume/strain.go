@@ -40,6 +40,9 @@ func (w *watch) calmFreeze() time.Duration { return max(leastFreeze, w.config.Si
 
 // allowForStrain is called at every tick. It goes by a lateness that most gateways have had, so a few slow ones gain nothing.
 func (w *watch) allowForStrain() {
+	if w.mostHaveJustFallenSilent() {
+		w.doubtUntil = w.clock + leastFreeze
+	}
 	var lates []time.Duration
 	for _, g := range w.gateways {
 		if g.state == beating && w.clock < g.pause.until {
@@ -48,12 +51,6 @@ func (w *watch) allowForStrain() {
 	}
 	w.moves.fade()
 	patience := w.moves.mean()
-	if w.mostHaveJustFallenSilent() {
-		w.doubtUntil = w.clock + leastFreeze
-	}
-	if w.doubtsItself() {
-		patience = max(patience, 2*leastFreeze)
-	}
 	if slices.Sort(lates); len(lates) > 1 {
 		patience = max(patience, freezeBeats*lates[(len(lates)-1)/2])
 	}
@@ -61,7 +58,7 @@ func (w *watch) allowForStrain() {
 }
 
 // doubtsItself reports whether our own network is the likely cause of any silence. A machine that lacks CPU loses or
-// delays its packets to most peers at once, and to some not at all. Neither knocks nor lags count then.
+// delays its packets to most peers at once, and to some not at all. Neither knocks nor lags count then, but only a freeze.
 func (w *watch) doubtsItself() bool { return w.clock < w.doubtUntil }
 
 func (w *watch) mostHaveJustFallenSilent() bool {
