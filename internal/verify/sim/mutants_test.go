@@ -193,12 +193,11 @@ func TestMutantsOfThePolicy(t *testing.T) {
 	for _, m := range policyMutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			overlay := writeOverlay(t, m.patches)
+			sources := apply(t, m.patches)
 			if !*runMutants {
 				return
 			}
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-v", "-overlay", overlay, "-run", "^"+m.test+"$", ".",
-				"-args", "-seed", strconv.FormatUint(*workloadSeed, 10)).CombinedOutput()
+			out := runWith(t, sources, m.test, "-test.v", "-seed", strconv.FormatUint(*workloadSeed, 10))
 			lines := figures.FindAll(out, -1)
 			for _, line := range lines {
 				t.Logf("%s", line)
@@ -217,19 +216,18 @@ var caught = regexp.MustCompile(`caught at seed .*`)
 func TestMutants(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
-			overlay := writeOverlay(t, m.patches)
+			sources := apply(t, m.patches)
 			if !*runMutants {
 				return
 			}
 			if test := mutantScripts[m.name]; test != "" {
-				out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "^"+test+"$", ".").CombinedOutput()
+				out := runWith(t, sources, test)
 				if !bytes.Contains(out, []byte("--- FAIL: "+test)) || !bytes.Contains(out, []byte(m.breaks)) {
 					t.Fatalf("%s did not show %q:\n%s", test, m.breaks, out[max(len(out)-2000, 0):])
 				}
 				return
 			}
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "^TestSeeds$", ".",
-				"-args", "-until", string(m.breaks), "-seeds", mutantSeeds, "-mode", mutantModes[m.name]).CombinedOutput()
+			out := runWith(t, sources, "TestSeeds", "-until", string(m.breaks), "-seeds", mutantSeeds, "-mode", mutantModes[m.name])
 			line := caught.Find(out)
 			if line == nil {
 				t.Fatalf("no seed showed %q:\n%s", m.breaks, out[max(len(out)-2000, 0):])
@@ -239,8 +237,41 @@ func TestMutants(t *testing.T) {
 	}
 }
 
-// writeOverlay returns the path of a file for go build's -overlay flag.
-func writeOverlay(t *testing.T, patches []patch) string {
+func readSource(t *testing.T, sources map[string]string, file string) (path, source string) {
+	t.Helper()
+	path, err := filepath.Abs(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if patched, ok := sources[path]; ok {
+		return path, patched
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path, string(text)
+}
+
+// apply returns the text of each patched file, by its path.
+func apply(t *testing.T, patches []patch) map[string]string {
+	t.Helper()
+	sources := map[string]string{}
+	for _, p := range patches {
+		path, source := readSource(t, sources, filepath.Join("..", "..", p.file))
+		if n := strings.Count(source, p.old); n != 1 {
+			t.Fatalf("the patch no longer applies: %s has %q %d times, want once", p.file, p.old, n)
+		}
+		sources[path] = strings.Replace(source, p.old, p.new, 1)
+	}
+	return sources
+}
+
+var testHeading = regexp.MustCompile(`(?m)^func Test\w+\(`)
+
+// runWith runs one test of this package on patched sources, and returns its output.
+// It names the other tests "_", since compiling those would take most of the time.
+func runWith(t *testing.T, sources map[string]string, test string, args ...string) []byte {
 	t.Helper()
 	must := func(err error) {
 		t.Helper()
@@ -248,25 +279,27 @@ func writeOverlay(t *testing.T, patches []patch) string {
 			t.Fatal(err)
 		}
 	}
+	files, err := filepath.Glob("*_test.go")
+	must(err)
+	for _, file := range files {
+		path, source := readSource(t, sources, file)
+		sources[path] = testHeading.ReplaceAllStringFunc(source, func(heading string) string {
+			if heading == "func "+test+"(" {
+				return heading
+			}
+			return "func _("
+		})
+	}
 	dir, replace := t.TempDir(), map[string]string{}
-	for _, p := range patches {
-		original, err := filepath.Abs(filepath.Join("..", "..", p.file))
-		must(err)
-		patched := filepath.Join(dir, strings.ReplaceAll(p.file, "/", "-"))
-		source, err := os.ReadFile(patched)
-		if err != nil {
-			source, err = os.ReadFile(original)
-		}
-		must(err)
-		if n := strings.Count(string(source), p.old); n != 1 {
-			t.Fatalf("the patch no longer applies: %s has %q %d times, want once", p.file, p.old, n)
-		}
-		must(os.WriteFile(patched, []byte(strings.Replace(string(source), p.old, p.new, 1)), 0o600))
-		replace[original] = patched
+	for path, source := range sources {
+		replace[path] = filepath.Join(dir, strconv.Itoa(len(replace)))
+		must(os.WriteFile(replace[path], []byte(source), 0o600))
 	}
 	text, err := json.Marshal(map[string]any{"Replace": replace})
 	must(err)
 	overlay := filepath.Join(dir, "overlay.json")
 	must(os.WriteFile(overlay, text, 0o600))
-	return overlay
+	args = append([]string{"test", "-vet=off", "-gcflags=../../../...=-dwarf=false", "-overlay", overlay, ".", "-args"}, args...)
+	out, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput() // the caller looks for the failure
+	return out
 }
