@@ -66,7 +66,7 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record, keptF
 	if keptForUs {
 		isForUs = txn.Equals(kept, d.keeper)
 	}
-	claim := txn.If(txn.Missing(name), isForUs).Then(txn.Delete(kept),
+	claim := txn.If(txn.Missing(name), isForUs).Then(txn.Delete(kept), txn.DeleteAll(d.keys.freed(record.Name, "")),
 		txn.Put(name, encodeRecord(record, era.Numbering, token, d.lease)), txn.Put(beat, heartbeat{lease: d.lease, jurors: first.Jurors}.encode()))
 	claim.Success = append(claim.Success, leaveLine(ctx)...)
 	if record.Extensible && !jury.IsGuestIn(record.Name, era.Incarnation) {

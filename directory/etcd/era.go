@@ -143,6 +143,8 @@ func (d *Directory) newEra(guard *pb.Compare, more ...txn.Op) *pb.TxnRequest {
 		txn.Delete(d.keys.doubt()),
 		txn.DeleteAll(d.keys.acks("")),
 		txn.DeleteAll(d.keys.name("")),
+		txn.DeleteAll(d.keys.kept("")),
+		txn.DeleteAll(d.keys.allFreed()),
 		txn.DeleteAll(d.keys.beats("")),
 		txn.Put(d.keys.format(), encode(format.Stored{Version: formatVersion, Incarnation: rand.Uint64()})),
 		d.putQuiet(d.lease))...)

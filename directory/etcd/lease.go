@@ -261,8 +261,17 @@ func (l *lease) awaitReplacement(ctx context.Context, gone *hold) error {
 func (l *lease) Release(ctx context.Context) error { return l.release(ctx) }
 
 // Trade is Release for a holder that is about to claim the name again. For one lease, only its client can.
+// So it is too if its jury has freed the name, and nobody has had that since.
 func (l *lease) Trade(ctx context.Context) error {
-	return l.release(ctx, txn.Put(l.dir.keys.kept(l.hold.Load().name), l.dir.keeper))
+	keys, name := l.dir.keys, l.hold.Load().name
+	keep, freed := txn.Put(keys.kept(name), l.dir.keeper), keys.freed(name, l.token)
+	if err := l.release(ctx, keep); err != nil {
+		return err
+	}
+	if _, err := l.dir.pool.txn(ctx, txn.If(txn.Exists(freed), txn.Missing(keys.name(name))).Then(txn.Delete(freed), keep)); err != nil {
+		return fmt.Errorf("keep %s: %w", name, err)
+	}
+	return nil
 }
 
 // Traded reports whether the claim followed a Trade, so that the name has had no other holder in between.

@@ -58,17 +58,56 @@ func TestAStageThatHadNoJuryGetsItsNameBackBeforeASpare(t *testing.T) {
 	}
 }
 
+func TestATradeShowsWhetherAFreedNameHadAnotherHolder(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	dir := b.open(etcd.Config{})
+	type tradable interface {
+		Trade(context.Context) error
+		Traded() bool
+	}
+	others := map[string]func(directory.Lease){
+		"nobody": nil,
+		"left":   func(other directory.Lease) { b.must(other.Release(t.Context())) },
+		"silent": directory.Lease.Abandon,
+	}
+	claim := func(name string) directory.Lease {
+		held, err := dir.Claim(t.Context(), directory.Record{Name: name, Extensible: true, Nominate: func() []uint64 { return []uint64{7} }})
+		b.must(err)
+		return held
+	}
+	free := func(names ...string) {
+		b.awaitReserved(false, names...)
+		_, _, err := dir.FreeReserved(t.Context())
+		b.must(err)
+	}
+	b.claim(dir, "live") // or the reaper would take the silence for its own cut
+	first := map[string]directory.Lease{}
+	for name := range others {
+		first[name] = claim(name)
+		first[name].Abandon()
+	}
+	free("left", "nobody", "silent")
+	for name, end := range others {
+		if end != nil {
+			end(claim(name))
+		}
+	}
+	free("silent")
+	for name, lost := range first {
+		b.must(lost.(tradable).Trade(t.Context()))
+		if traded := claim(name).(tradable).Traded(); traded != (name == "nobody") {
+			t.Errorf("%s: the claim says %v of having followed its own", name, traded)
+		}
+	}
+}
+
 // epochs is a [jury.Stage].
 type epochs struct{ regained atomic.Int32 }
 
 func (*epochs) KeepsResults() bool    { return false }
 func (*epochs) LeaveEpoch(clock.Time) {}
-
-func (e *epochs) SettleEpoch(regained bool) {
-	if regained {
-		e.regained.Add(1)
-	}
-}
+func (e *epochs) RegainEpoch()        { e.regained.Add(1) }
 
 func TestAStageKeepsItsEpochIfMembersRestartBeforeTheFirstGateway(t *testing.T) {
 	t.Parallel()

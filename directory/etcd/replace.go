@@ -111,7 +111,7 @@ func (r *replacement) claimAgain(ctx context.Context) error {
 	}
 	record, key := r.claimed, r.dir.keys.name(r.next.name)
 	record.Meta = *r.nextMeta.Load()
-	_, err = r.dir.writeInBatch(ctx, era, txn.If(txn.Missing(key)).Then(
+	_, err = r.dir.writeInBatch(ctx, era, txn.If(txn.Missing(key)).Then(txn.DeleteAll(r.dir.keys.freed(record.Name, "")),
 		txn.Put(key, encodeRecord(record, era.Numbering, r.token, r.dir.lease)), txn.Put(r.next.beat, r.value)))
 	return err
 }

@@ -27,6 +27,7 @@ import (
 //	closed-all        the same, under the default prefix; a directory that begins meanwhile, under any prefix, is closed
 //	closed-doubt      a quiet.Doubt; exists while members that have resumed from their disks wait for the jurors
 //	closed-kept/NAME  as a heartbeat, with a client's id for its load; the free name is kept for that client
+//	closed-freed/NAME#TOKEN  as a heartbeat; a jury has freed the name of that claim, and nobody has had it since
 //	closed-line/LINE#TOKEN  as a heartbeat; a process's place in the line for a free name
 //	roll              a jury.Roll of the jurors from before
 //	controls          the operators' cordons and shares, with a version of their own; outlasts eras
@@ -63,11 +64,15 @@ func (k keys) roll() string            { return string(k) + "roll" }
 func (k keys) name(name string) string { return quiet.RecordKey(string(k), name) }
 func (k keys) kept(name string) string { return k.closed() + "-kept/" + name }
 func (k keys) line(line string) string { return k.closed() + "-line/" + line + "#" }
+func (k keys) allFreed() string        { return k.closed() + "-freed/" }
 func (k keys) doubt() string           { return quiet.DoubtKey(string(k)) }
 
 // beats is the start of the heartbeat keys of all names with a prefix.
 func (k keys) beats(prefix string) string     { return string(k) + "beats/" + prefix }
 func (k keys) beat(name, token string) string { return k.beats(name) + "#" + token }
+
+// freed takes no token for the start of all such keys of a name.
+func (k keys) freed(name, token string) string { return k.allFreed() + name + "#" + token }
 
 // markedSuffix ends the key of a heartbeat that has been marked.
 const markedSuffix = ".marked"

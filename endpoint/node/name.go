@@ -67,8 +67,8 @@ func (n *Node) tryClaim(ctx context.Context, name string, leaves func(present st
 			if extensible, ok := lease.(jury.Extensible); ok && entry.Extensible {
 				n.court.Hold(extensible.Account())
 			}
-			if kept, ok := lease.(tradable); n.config.Stage != nil {
-				n.config.Stage.SettleEpoch(ok && kept.Traded())
+			if kept, ok := lease.(tradable); ok && kept.Traded() && n.config.Stage != nil {
+				n.config.Stage.RegainEpoch()
 			}
 		}
 	})

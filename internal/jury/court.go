@@ -32,8 +32,8 @@ type Stage interface {
 	KeepsResults() bool
 	// LeaveEpoch says that it must deliver nothing that it has computed so far.
 	LeaveEpoch(now clock.Time)
-	// SettleEpoch takes that back if it has regained its name, which nobody else has had. Otherwise it makes that final.
-	SettleEpoch(regained bool)
+	// RegainEpoch takes that back, since it has its name again, and nobody else has had that.
+	RegainEpoch()
 }
 
 // Court is one process's part in juries: as a holder and, in a gateway, as a juror. It outlasts

@@ -315,7 +315,6 @@ const (
 	Missing                  // see Bind.Seeking
 	Forked                   // it was taken over, and had followed other inputs than the generation has
 	Tainted                  // its state has passed through an engine that is convicted
-	Fenced                   // a reader lacks a result from under a name that the holder has lost
 )
 
 // Dropped says that a holder has freed a binding of its own accord.

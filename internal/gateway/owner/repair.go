@@ -255,7 +255,6 @@ var reasons = map[wire.Cause]string{
 	wire.Full: "it had no room", wire.Diverged: "its rebuild diverged",
 	wire.ModelFailed: "its model failed", wire.Missing: "it lacked the state to resume",
 	wire.Tainted:   "its state may have been computed wrongly",
-	wire.Fenced:    "it had lost its name",
 	wire.Forked:    "its state had diverged in an earlier stream",
 	wire.TakenOver: "its state went to a resume of the request", wire.Unreadable: "its stored state could not be read",
 }

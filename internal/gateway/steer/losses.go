@@ -26,7 +26,7 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 	if m == nil {
 		return s.holderLost(b, how.Died, now)
 	}
-	if m.Cause == wire.Missing || m.Cause == wire.Forked || m.Cause == wire.Fenced { // none says anything of the holder or the model
+	if m.Cause == wire.Missing || m.Cause == wire.Forked { // neither says anything of the holder or the model
 		return nil
 	}
 	stage := s.stagePlan(g, b.Stage())

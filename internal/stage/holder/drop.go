@@ -23,7 +23,7 @@ func (h *Holder) giveUpWith(b *binding, m wire.Dropped, now clock.Time) {
 		h.coder.Send(b.owner.link, &m)
 		h.expect(b, now)
 	}
-	if b.failed = m.Cause == wire.ModelFailed || m.Cause == wire.Diverged || m.Cause == wire.Fenced; m.Cause == wire.Full {
+	if b.failed = m.Cause == wire.ModelFailed || m.Cause == wire.Diverged; m.Cause == wire.Full {
 		h.dropButResults(b, now)
 	} else {
 		h.drop(b, now)

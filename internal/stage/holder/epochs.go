@@ -12,16 +12,15 @@ import (
 //
 // Most streams do not notice, since their readers have had every such result. A later reader that lacks some gets
 // them from a refill. A result that nobody has accepted can be neither sent nor computed again, so its stream waits.
-// The directory decides. If the name had no other holder, the result is delivered. Otherwise it is lost, like that of
-// any stage which has lost its name, and its step runs again.
+// It goes on if the directory shows in time that the name had no other holder. Otherwise it fails as stalled.
 
 // oldResults are a binding's outputs from before the holder became a guest.
 type oldResults struct {
 	end int
 	// accepted is how many of them some reader is known to have had.
 	accepted int
-	// forGood means that some can never be sent: their name was freed, or the directory will say nothing of it.
-	forGood bool
+	// lost is how many are from an earlier name or another holder, of which the directory will say nothing.
+	lost int
 }
 
 // LeaveEpoch is called just before the holder takes a guest's name.
@@ -36,30 +35,18 @@ func (h *Holder) LeaveEpoch(now clock.Time) {
 	}
 }
 
-// SettleEpoch is called when the directory grants the holder a name. Regained means the old one, with no other holder in between.
-func (h *Holder) SettleEpoch(regained bool) {
+// RegainEpoch is called if the holder has its name again, with no other holder in between.
+func (h *Holder) RegainEpoch() {
 	h.eachWithResults(func(b *binding) {
-		switch {
-		case b.old == nil:
+		if b.old == nil {
 			return
-		case regained && !b.old.forGood:
+		}
+		if b.old.end = b.old.lost; b.old.end == 0 {
 			b.old = nil
-		default:
-			b.old.forGood = true
 		}
 		if b.owner != nil {
 			h.pump(b)
 		}
-	})
-}
-
-// hasLostResult reports whether a reader, or an heir, waits for an old result that it can never get from this binding.
-func (h *Holder) hasLostResult(b *binding) bool {
-	return b.old != nil && b.old.forGood && b.owner != nil && slices.ContainsFunc(b.feeds, func(f *feed) bool {
-		if f.copying {
-			return b.yield.begun() && b.withholds()
-		}
-		return h.lacksOld(b, f) && (h.isLast() || b.withholds()) // the last stage has no refills
 	})
 }
 
@@ -78,7 +65,7 @@ func (b *binding) leaveEpoch() {
 		end = b.begun()
 	}
 	if end > 0 {
-		b.old = &oldResults{end: end, accepted: b.ran.delivered, forGood: b.old != nil}
+		b.old = &oldResults{end: end, accepted: b.ran.delivered, lost: min(b.oldEnd(), end)}
 		b.withholds()
 	}
 	if b.drafts != nil {

@@ -39,9 +39,9 @@ func (b *binding) leastNeeded() int {
 // principal is the binding that an owner holds to account for this one's calls.
 func (b *binding) principal() *binding { return cmp.Or(b.refills, b) }
 
-// wantRefill has a binding refilled if a reader needs that, or given up if no refill may serve it.
+// wantRefill has a binding refilled if a reader needs that.
 func (h *Holder) wantRefill(b *binding) {
-	if (h.needsRefill(b) || h.hasLostResult(b)) && !slices.Contains(h.refilling, b) {
+	if h.needsRefill(b) && !slices.Contains(h.refilling, b) {
 		h.refilling = append(h.refilling, b)
 	}
 }
@@ -51,9 +51,7 @@ func (h *Holder) tendRefills(now clock.Time) {
 	due := h.refilling
 	h.refilling = nil // a refill's memory can cost batch work its log, which adds to the list
 	for _, b := range due {
-		if h.hasLostResult(b) {
-			h.giveUp(b, wire.Fenced, now)
-		} else if h.needsRefill(b) {
+		if h.needsRefill(b) {
 			h.tendRefill(b, now)
 		}
 		if h.wantRefill(b); !h.needsRefill(b) {

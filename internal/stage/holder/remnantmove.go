@@ -145,7 +145,7 @@ func (h *Holder) unpackRemnant(m *wire.Remnant, payload []byte, now clock.Time) 
 	b.inSums.decode(payload[:sumBytes])
 	b.logSums.decode(payload[sumBytes : 2*sumBytes])
 	if m.Old > 0 {
-		b.old = &oldResults{end: m.Old, accepted: m.OldAccepted, forGood: true}
+		b.old = &oldResults{end: m.Old, accepted: m.OldAccepted, lost: m.Old}
 	}
 	b.log.Skip(m.First)
 	b.log.Append(payload[2*sumBytes:], m.Length-m.First)

@@ -183,9 +183,6 @@ func (h *Holder) pump(b *binding) {
 			h.congested.Add(b)
 		}
 	}
-	if b.old != nil {
-		h.wantRefill(b)
-	}
 	if !h.copiesLog {
 		h.forgetLog(b, b.secured())
 	}

@@ -43,6 +43,7 @@ type Checker struct {
 
 // claim is one granted epoch of a name. The grant lies between from and until.
 type claim struct {
+	name        string
 	epoch       directory.Epoch
 	from, until clock.Time
 	process     *Process
@@ -71,6 +72,7 @@ type Process struct {
 	// Accounts means that it records its own pauses and cuts. Older records do not.
 	Accounts bool
 	lapses   []lapse
+	claims   []claim
 	givenUp  map[uint64][]span // by the holder's instance
 	instance uint64            // its present one
 	// served has when each of its instances last did work, which shows that it had its lease until then.
@@ -128,7 +130,8 @@ func (p *Process) Record(e record.Event) {
 	p.last = moment{p, c.report.Events, e.At}
 	switch e.Kind {
 	case record.Claimed:
-		c.claims[e.Name], p.instance = append(c.claims[e.Name], claim{e.Epoch, e.At, e.Until, p, e.Value}), e.Value
+		granted := claim{e.Name, e.Epoch, e.At, e.Until, p, e.Value}
+		c.claims[e.Name], p.claims, p.instance = append(c.claims[e.Name], granted), append(p.claims, granted), e.Value
 		c.instances[e.Value] = p
 		return
 	case record.Account:

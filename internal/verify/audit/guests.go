@@ -8,18 +8,17 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// checkGuests: a result belongs to the epoch in which it was computed, though a guest sends it under another name.
+// checkGuests: a result belongs to the epoch in which it was computed, though a guest sends it under another name, or a later epoch.
 func (t *trial) checkGuests() {
 	for i, o := range t.origins {
-		name := jury.RealName(o.name)
-		if name == o.name || o.source == nil || o.source.holder == nil {
+		if o.source == nil || o.source.holder == nil {
 			continue
 		}
-		old, visit := t.lastClaims(o, name)
+		old, visit := o.lastVisit()
 		if old.process == nil {
 			continue
 		}
-		newer, computed := t.successor(name, old.epoch), t.computedBefore(o.source, visit)
+		newer, computed := t.successor(old.name, old.epoch), t.computedBefore(o.source, visit)
 		for _, b := range t.bindings {
 			stale := func(e entry) bool {
 				if e.kind != record.Accepted || int(e.origin) != i || e.at-t.slack(b.holder, newer.process) <= newer.until {
@@ -29,7 +28,7 @@ func (t *trial) checkGuests() {
 				return max(e.from, t.firstNeeded(b)) < end && t.refilled(o.source, visit, e.at+t.slack(b.holder, visit.process)) < end
 			}
 			if at := slices.IndexFunc(b.entries, stale); at >= 0 {
-				t.fail(NoOldEpoch, "%v took %v, which %s had computed under epoch %v, after epoch %v was granted", b, b.entries[at].span(), name, old.epoch, newer.epoch)
+				t.fail(NoOldEpoch, "%v took %v, which %s had computed under epoch %v, after epoch %v was granted", b, b.entries[at].span(), old.name, old.epoch, newer.epoch)
 			}
 		}
 	}
@@ -61,20 +60,20 @@ func (t *trial) refilled(source *binding, visit claim, by clock.Time) (end int32
 	return end
 }
 
-// lastClaims returns a guest's last claim of its real name before it became one, and the claim by which it did.
-func (t *trial) lastClaims(o origin, name string) (old, visit claim) {
-	for _, cl := range t.claims[o.name] {
-		if cl.process == o.source.holder && cl.epoch == o.epoch && visit.process == nil {
-			visit = cl
+// lastVisit returns the claim by which a sender last became a guest, and that of the name which it left then.
+// Under a real name it counts only if it had lost its lease, and so made the guest's name up.
+func (o origin) lastVisit() (old, visit claim) {
+	claims := o.source.holder.claims
+	own := slices.IndexFunc(claims, func(cl claim) bool { return cl.name == o.name && cl.epoch == o.epoch })
+	for i := own; i > 0 && claims[i-1].instance == claims[own].instance; i-- {
+		if old, visit = claims[i-1], claims[i]; !isGuest(old.name) && isGuest(visit.name) && (isGuest(o.name) || visit.epoch.Number == 0) {
+			return old, visit
 		}
 	}
-	for _, cl := range t.claims[name] {
-		if cl.process == visit.process && cl.instance == visit.instance && cl.until <= visit.until {
-			old = cl
-		}
-	}
-	return old, visit
+	return claim{}, claim{}
 }
+
+func isGuest(name string) bool { return jury.RealName(name) != name }
 
 // computedBefore is the end of the steps that a binding, or one that it took over, had run before its process made a claim.
 func (t *trial) computedBefore(b *binding, cl claim) int32 {

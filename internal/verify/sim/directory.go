@@ -48,6 +48,8 @@ type lease struct {
 	mark    *directory.Mark
 	acks    map[uint64]bool
 	traded  bool
+	// rememberedUntil is set once its jury has freed the name.
+	rememberedUntil clock.Time
 }
 
 func (s *registry) reachable(p *process) bool {
@@ -126,7 +128,9 @@ func (s *registry) release(l *lease) {
 
 // trade is release for a guest that is about to claim the name again.
 func (s *registry) trade(l *lease) {
-	if s.leases[l.Name] == l {
+	all := s.granted[l.Name]
+	isLast := all[len(all)-1] == l && l.Epoch.Incarnation == s.incarnation
+	if s.leases[l.Name] == l || isLast && s.world.now < l.rememberedUntil {
 		if s.kept == nil {
 			s.kept = map[string]keeping{}
 		}

@@ -201,35 +201,63 @@ func TestAGuestStartsNoStepUntilItsOwnerHasHeardOfIt(t *testing.T) {
 	}
 }
 
-func TestAStreamGoesOnOnceAGuestKnowsThatItsOldResultIsLost(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(12) {
-		s := withJuries(t, seed, 3, replicas(1))
-		c := s.resumable(300)
-		s.runFor(time.Second + s.upTo(100*time.Millisecond))
-		lost, stages := c.stream.gateway, s.stagesWhere(func(*process) bool { return true })
-		c.hangUp(time.Hour)
-		s.crash(lost, betweenTurns, false, false)
-		c.via = s.liveGateways()[0]
-		s.restart(lost)
-		began, heal := s.now, s.partFrom(append(stages, c.via)...)
-		if seed%2 == 1 {
-			for _, stage := range stages {
-				s.rival(stage)
-			}
-		}
-		s.await("guests whose names were freed", func() bool {
-			return c.via.guest != nil && c.via.admits() && !slices.ContainsFunc(stages, func(p *process) bool {
-				named := s.directory.leases[p.name]
-				return p.guest == nil || named != nil && named.holder == p
-			})
+// resumeAtGuestsWithFreedNames has a stream's gateway die, and cuts its stages off with another until the directory has freed their
+// names. The stream resumes there, and then the cut heals.
+func (s *script) resumeAtGuestsWithFreedNames(meanwhile func(stages []*process)) *client {
+	s.t.Helper()
+	c := s.resumable(300)
+	s.runFor(time.Second + s.upTo(100*time.Millisecond))
+	lost, stages := c.stream.gateway, s.stagesWhere(func(*process) bool { return true })
+	c.hangUp(time.Hour)
+	s.crash(lost, betweenTurns, false, false)
+	c.via = s.liveGateways()[0]
+	s.restart(lost)
+	began, heal := s.now, s.partFrom(append(stages, c.via)...)
+	s.await("guests whose names were freed", func() bool {
+		return c.via.guest != nil && c.via.admits() && !slices.ContainsFunc(stages, func(p *process) bool {
+			return p.guest == nil || s.directory.leases[p.name] != nil
 		})
-		c.connect()
-		s.runFor(time.Second)
-		heal()
-		s.reportCut(began, anyStage)
-		s.awaitClients()
-		s.expect(c.err == nil, "measured: seed %d: it ended with %v", seed, c.err)
+	})
+	c.connect()
+	s.runFor(time.Second)
+	meanwhile(stages)
+	heal()
+	s.reportCut(began, anyStage)
+	s.awaitClients()
+	return c
+}
+
+func TestAGuestDeliversItsOldResultsIfNobodyTookItsFreedName(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		s := withJuries(t, seed, 3, replicas(1))
+		c := s.resumeAtGuestsWithFreedNames(func([]*process) {})
+		s.expect(c.err == nil && s.stepsAgain() == 0, "measured: seed %d: it ended with %v, and %d steps ran again", seed, c.err, s.stepsAgain())
 		s.verdict()
+	}
+}
+
+// In odd seeds the successors have left again, so the guests get their names back.
+func TestAStreamFailsAndRepeatsNoStepIfItsGuestsNameHadASuccessor(t *testing.T) {
+	t.Parallel()
+	var failed [2]int
+	for seed := range uint64(16) {
+		s := withJuries(t, seed, 3, replicas(1))
+		c := s.resumeAtGuestsWithFreedNames(func(stages []*process) {
+			for _, stage := range stages {
+				rival := s.rival(stage)
+				if s.await("a successor", rival.hasItsName); seed%2 == 1 {
+					rival.drain()
+					s.await("its exit", func() bool { return rival.dead })
+				}
+			}
+		})
+		measured(t, "seed %d: the stream ended with %v", seed, c.err)
+		s.expect(s.stepsAgain() == 0, "seed %d: %d steps ran again", seed, s.stepsAgain())
+		s.verdict()
+		failed[seed%2] += countFailed(s.clients)
+	}
+	if slices.Contains(failed[:], 0) {
+		t.Errorf("%v streams had a result that nobody had accepted, want some of each kind", failed)
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 
 	"fernhollow.example/baton/directory"
@@ -84,9 +85,14 @@ func (p *process) visit(invitation jury.Invitation, now clock.Time) bool {
 		return !p.retired && p.court.Accepts(invitation, now)
 	}
 	if p.court.KeepsInstance(now) {
-		p.giveUp(p.lease, p.world.directory.trade)
+		links := p.links
+		p.leftEpochs = append(p.leftEpochs, leftEpoch{p.lease, maps.Clone(p.guilt.bound)})
+		p.giveUp(p.lease, func(lost *lease) {
+			if p.world.directory.trade(lost); p.links == links { // a new instance makes its own claim
+				p.later(0, func(clock.Time) { p.claim(p.name) })
+			}
+		})
 		p.lease, p.rejoining = nil, true
-		p.later(0, func(clock.Time) { p.claim(p.name) })
 	} else if p.links.Identity().Name != "" {
 		p.startAgain(now)
 	}
@@ -107,4 +113,22 @@ func (p *process) renewGuest(now clock.Time) {
 		p.setLeaseEnd(p.guest.tenure.Until(), now)
 		p.later(wait, p.renewGuest)
 	}
+}
+
+// leftEpoch is a lease that a stage lost as it became a guest, with the generations that it had had a part in.
+type leftEpoch struct {
+	*lease
+	generations map[uint64]bool
+}
+
+// mayAwaitOldResultOf reports whether a stage has worked for the client under a name that then had another holder, or whose
+// directory was wiped. A result from then that nobody had accepted can be neither delivered nor computed again.
+func (c *client) mayAwaitOldResultOf(p *process) bool {
+	return !p.dead && slices.ContainsFunc(p.leftEpochs, func(left leftEpoch) bool {
+		all := c.world.directory.granted[left.Name]
+		later := all[slices.Index(all, left.lease)+1:]
+		regained := len(later) == 0 || later[0].holder == p
+		wiped := left.Epoch.Incarnation != c.world.directory.incarnation
+		return (wiped || !regained) && slices.ContainsFunc(c.generations, func(id uint64) bool { return left.generations[id] })
+	})
 }

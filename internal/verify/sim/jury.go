@@ -30,6 +30,7 @@ func (s *registry) acknowledge(all []directory.Acknowledgement) {
 		}
 		if jury.Frees(*l.mark, len(l.acks)) {
 			s.release(l)
+			l.rememberedUntil = s.world.now + jury.RegainTime
 		}
 	}
 }

@@ -106,11 +106,7 @@ func (p *process) claim(name string) {
 			if moves := p.lease.Name == roster.Incoming(name); moves && !p.dead && !p.draining { // asking takes a message of its own
 				old.holder.drain()
 			}
-		case old.holder == p: // it waits
-		case p.guest != nil: // so does this, but a real one first gets a guest's name from the directory
-			if p.holder != nil {
-				p.later(w.latency, func(clock.Time) { p.holder.SettleEpoch(false) })
-			}
+		case p.guest != nil, old.holder == p: // it waits
 		case p.rejoining && p.draining:
 			name = roster.StageName(w.spec.Name, strayReplicas+p.pid, p.info.Stage)
 			p.name = name
@@ -130,8 +126,8 @@ func (p *process) claim(name string) {
 		granted.tenure = jury.NewTenure(w.lease, sent)
 		granted.tenure.Seat(first)
 		p.goBy(granted, now)
-		if p.court.Hold(granted.tenure); p.holder != nil {
-			p.holder.SettleEpoch(granted.traded)
+		if p.court.Hold(granted.tenure); granted.traded && p.holder != nil {
+			p.holder.RegainEpoch()
 		}
 		p.renewLater(granted)
 		if name != p.name {

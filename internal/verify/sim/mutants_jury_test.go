@@ -111,13 +111,13 @@ var juryMutants = []policyMutant{
 		{"jury/guests.go", "c.config.Stage.LeaveEpoch(now)", ""},
 	}},
 	{"until it has its name back", "TestAGuestDeliversItsOldResultsIfItsNameHadNoOtherHolder", []patch{
-		{"stage/holder/epochs.go", "regained && !b.old.forGood", "regained && false"},
+		{"stage/holder/epochs.go", "b.old.end = b.old.lost; ", ""},
+	}},
+	{"also if its jury had freed that", "TestAGuestDeliversItsOldResultsIfNobodyTookItsFreedName", []patch{
+		{"jury/jury.go", "RegainTime = 90", "RegainTime = 0"},
 	}},
 	{"results on their way are thrown away", "TestAResultThatIsStillOnItsWayDoesNotOutlastItsEpoch", []patch{
 		{"jury/guests.go", "c.links.Disown()", ""},
-	}},
-	{"a lost result is given up", "TestAStreamGoesOnOnceAGuestKnowsThatItsOldResultIsLost", []patch{
-		{"stage/holder/epochs.go", "b.old != nil && b.old.forGood && ", "false && "},
 	}},
 	{"a guest gives up its permits", "TestAGuestStartsNoStepUntilItsOwnerHasHeardOfIt", []patch{
 		{"stage/holder/epochs.go", "o.until = min(o.until, now)", "_ = o"},

@@ -194,7 +194,7 @@ func newNemesis(w *world, m *mode) *nemesis {
 
 func (n *nemesis) watch(p *process, e *record.Event) {
 	w := n.world
-	if n.mode.flaws {
+	if n.mode.flaws || e.Kind == record.Bound {
 		p.guilt.note(e.Generation)
 	}
 	switch {
