@@ -290,7 +290,7 @@ func (s *Gateway) generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	if !r.Resumed {
 		own.demand.accepted(known - request.Saved())
 	}
-	g := s.Accept(r, request.Expected, sink, now)
+	g := s.Accept(s.seekingAgain(r), request.Expected, sink, now)
 	g.Plan = &plan{records: records, prompt: len(r.Prompt), expected: request.Expected, positions: positions, extras: request.Extras}
 	planOf(g).client, planOf(g).weight, planOf(g).paidFor = r.Client, r.Weight, request.Expected
 	own.follow(planOf(g), known)

@@ -44,6 +44,17 @@ func (s *Gateway) placeRetry(r *owner.Request) error {
 	return nil
 }
 
+// seekingAgain has a retry that has found no earlier try start as a resume all the same. Another may have looked at the
+// same time, and only a resume's search puts the two in order.
+func (s *Gateway) seekingAgain(r *owner.Request) *owner.Request {
+	if !r.Sought || r.Earlier.Generation != 0 {
+		return r
+	}
+	again := *r
+	again.Earlier = owner.InSeries(s.Series())
+	return &again
+}
+
 func isUnsought(r *owner.Request) bool { return r.Retried && !r.Sought && r.Earlier.Generation == 0 }
 
 func errUnsought() error {

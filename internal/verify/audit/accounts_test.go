@@ -46,22 +46,28 @@ func TestWithNoFaultsAVerdictNeedsTheHoldersOwnAccount(t *testing.T) {
 }
 
 func TestAGuestsResultBelongsToTheEpochInWhichItWasComputed(t *testing.T) {
-	for _, replaced := range []bool{false, true} {
-		for _, computedAsGuest := range []bool{false, true} {
-			s := newScene(Options{})
-			guest, epoch := jury.GuestName("1", 7, 1), directory.Epoch{Incarnation: 9}
-			if !computedAsGuest {
-				s.step(record.Stepped, 0, 1, 0, 0)
+	guest := claim{name: jury.GuestName("1", 7, 1), epoch: directory.Epoch{Incarnation: 9}}
+	later := directory.Epoch{Incarnation: 7, Number: 3}
+	for _, sender := range []claim{guest, {name: jury.GuestName("1", 7, 2), epoch: later}, {name: "1", epoch: later}} {
+		for _, replaced := range []bool{false, true} {
+			for _, computedAsGuest := range []bool{false, true} {
+				s := newScene(Options{})
+				if !computedAsGuest {
+					s.step(record.Stepped, 0, 1, 0, 0)
+				}
+				if replaced {
+					s.do(3, record.Event{Kind: record.Claimed, Until: s.now, Name: "1", Epoch: directory.Epoch{Incarnation: 7, Number: 2}, Value: 3})
+				}
+				s.do(1, record.Event{Kind: record.Claimed, Until: s.now, Name: guest.name, Epoch: guest.epoch, Value: 1})
+				if computedAsGuest {
+					s.step(record.Stepped, 0, 1, 0, 0)
+				}
+				if sender != guest {
+					s.do(1, record.Event{Kind: record.Claimed, Until: s.now, Name: sender.name, Epoch: sender.epoch, Value: 1})
+				}
+				s.do(2, record.Event{Kind: record.Accepted, Stage: 1, Binding: 2, Source: 1, Count: 1, Name: sender.name, Epoch: sender.epoch})
+				s.wantBroken(t, sender.name, NoOldEpoch, replaced && !computedAsGuest)
 			}
-			if replaced {
-				s.do(3, record.Event{Kind: record.Claimed, Until: s.now, Name: "1", Epoch: directory.Epoch{Incarnation: 7, Number: 2}, Value: 3})
-			}
-			s.do(1, record.Event{Kind: record.Claimed, Until: s.now, Name: guest, Epoch: epoch, Value: 1})
-			if computedAsGuest {
-				s.step(record.Stepped, 0, 1, 0, 0)
-			}
-			s.do(2, record.Event{Kind: record.Accepted, Stage: 1, Binding: 2, Source: 1, Count: 1, Name: guest, Epoch: epoch})
-			s.wantBroken(t, guest, NoOldEpoch, replaced && !computedAsGuest)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -109,4 +110,33 @@ func TestAScoutLearnsWhichHoldersHaveTheResultsOfAResume(t *testing.T) {
 	s.runFor(50 * time.Millisecond)
 	s.expect(len(lengths) == 1 && lengths[0] > len(c.request.Prompt), "measured: it was told the lengths %v", lengths)
 	s.finish()
+}
+
+// retryTwiceAtOnce returns how many steps ran again. Each search for an earlier try is over before the other retry starts.
+func retryTwiceAtOnce(t *testing.T, cell, gateway int) int {
+	s := newCells(t)
+	c := s.newClient(time.Second, 200, 100)
+	c.request.Resumable, c.request.Retried, c.via = true, true, s.gatewaysOf(1)[0]
+	s.runFor(time.Second - time.Microsecond)
+	s.unheardTry(c, c.request, s.gatewaysOf(cell)[gateway])
+	s.runFor(10 * time.Second)
+	s.awaitClients()
+	s.expect(c.err == nil, "it ended with %v", c.err)
+	again := s.stepsAgainSince(0)
+	measured(t, "%d steps ran again", again)
+	return again
+}
+
+func TestTwoRetriesAtOnceInOneCellRunEachStepOnce(t *testing.T) {
+	for gateway := range 2 {
+		t.Run(fmt.Sprint(gateway), func(t *testing.T) {
+			if retryTwiceAtOnce(t, 1, gateway) > 0 {
+				t.Error("want none")
+			}
+		})
+	}
+}
+
+func TestKnownTwoRetriesAtOnceInTwoCellsBothRun(t *testing.T) {
+	known.Fails(t, "two-retries-run-in-two-cells", atMost("steps that ran again", retryTwiceAtOnce(t, 2, 0), 0))
 }
