@@ -78,7 +78,7 @@ Step 3 alone would end the bug, but would fail streams whenever all gateways res
 | Is a stage that lacks them, and some reader has had them all | A refill |
 | Any other | Nothing. The stream waits for the directory, and fails after 29 s |
 
-If the directory returns in time with the old record still there, the name had no other holder. The stage then delivers all as before. If the name was freed, the result is lost, as that of a paused stage is. The stage gives the binding up once a reader asks for it, and that step runs again.
+If the directory returns in time with the old record still there, the name had no other holder. The stage then delivers all as before. What happens if the name was freed is [below](#a-freed-name).
 
 **A guest gives up its permits** until each owner has acknowledged a frame that followed its new name. The directory's news that the old name has gone can overtake that, and the owner then ran the guest's first steps again elsewhere (seed 1466 of `MODE=cells`).
 
@@ -118,3 +118,27 @@ These were argued.
 ### Seeds
 
 No seed of 4,000 of `MODE=juries` from 5000000 breaks a promise, or fails a stream needlessly. The last three that did showed a last stage whose token only a dead gateway had received, a hand-over that waited for a withheld result, and a gap in the simulator, whose guests never took a name from the directory. The first two have no scripted test. Before the last changes, 3,000 seeds of `MODE=resumes` had 462 failed generations and 90 redone steps, as they had without any of this.
+
+## A freed name
+
+**The problem.** At first, a guest whose name had been freed gave up a binding whose result it withheld, and that step ran again (b096993b, f3d750d5). The guarantee gained the words "lost its name". The audit let it pass, since the gateway recorded a failed call. But the stage was healthy and in reach, so ea9b975e's terms did not excuse the repeat. A step that runs twice is worse than a failed stream.
+
+| Rule | Outcome |
+| --- | --- |
+| Fail every stream whose stage's name was freed | It had been tried: 25 of 4,000 seeds of `MODE=juries` failed a stream, mostly for a split of seconds with no successor |
+| Deliver once the stage holds the name again, whoever had it in between | Argued. It needs no new key, and no process has a newer epoch by then. But the result is still from before another holder's epoch |
+| Read the name's history from etcd | The members keep only seconds of it |
+| The directory remembers whose name a jury has freed | Chosen |
+
+**The rule.** The write that frees a marked name leaves `closed-freed/NAME#TOKEN`. Any claim of the name deletes that, so does a new incarnation, and the reaper does after 90 s. A guest whose own token is still there trades the name as if its record were, and delivers. Otherwise the stream fails as `stalled`, as it does while the directory is away. Giving up, its cause `Fenced` and the record of a failed call are deleted.
+
+**Figures.** In 2,000 seeds of `MODE=juries` from 5000000, three fail a stream for this. One had a successor, and two had a wiped directory, which can prove nothing. The simulator excuses a stalled stream only in those two cases, and only if that stage had worked for it before.
+
+**What is left.**
+
+- A stream whose stage knows of a successor still waits its 30 s. To fail it sooner would need a message, and the stage would have to keep the result for a resume all the same.
+- A process of ea9b975e does not delete the key. If one takes the name and drains within those 90 s, the guest misses that holder. It has the newest epoch when it delivers.
+
+**The audit was wrong in both directions.** It did not look at results that came under the real name again. And it took for old what a guest had computed under its made-up name, once it had a guest's name from the directory (seed 91302540 of `MODE=juries`, on 298d1883). It now goes by the claim with which the stage left its real name.
+
+**The simulator** claimed a name beside the trade, where a node claims after it. With a freed name the claim won that race, and hid the proof.

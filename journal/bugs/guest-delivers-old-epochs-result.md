@@ -1,6 +1,6 @@
 # A guest delivers results of an epoch that has a successor
 
-**Found by** a model tester. **It has since been [fixed](../results-of-an-old-epoch.md), at the price of some failed streams.** The rest of this entry is from before.
+**Found by** a model tester. **It has since been [fixed](../results-of-an-old-epoch.md), at the price of some failed streams, and of no repeated step.** The rest of this entry is from before.
 
 **How it shows.** A machine with a gateway and a replica is cut off, and spares take the stages' names. The gateway restarts as a guest, and clients resume there. The stages join it as guests, and deliver 8 results that they had computed under their old epochs. The tokens are right.
 

@@ -92,42 +92,6 @@ var juryMutants = []policyMutant{
 	{"waiting for its vouchers", "TestNoNameIsFreedWhileAVoucherRuns", []patch{
 		{"jury/juror.go", "max(since+mark.Lease, ", "max(since, "},
 	}},
-	{"an heir vouches", "TestStagesKeepTheirNamesThroughARestartOfAllGatewaysWithNoDirectory", []patch{
-		{"jury/heirs.go", "c.config.Claim(seat)", ""},
-	}},
-	{"a stage waits for heirs", "TestStagesKeepTheirNamesThroughARestartOfAllGatewaysWithNoDirectory", []patch{
-		{"jury/heirs.go", "return !slices.Contains(jurors, host.ID) && ", "return false && "},
-	}},
-	{"an heir keeps its seat's acknowledgements", "TestAnHeirKeepsItsPredecessorsWord", []patch{
-		{"jury/heirs.go", "j.refused[key] = now", "_ = key"},
-	}},
-	{"and its reports", "TestAnHeirKeepsItsPredecessorsWord", []patch{
-		{"jury/heirs.go", " && (only == 0 || only == incarnation)", " && only|incarnation != 0"},
-	}},
-	{"an heir acknowledges after its last voucher", "TestAnHeirAcknowledgesOnlyOnceItsOwnVouchersHaveRunOut", []patch{
-		{"jury/juror.go", "max(since+mark.Lease, c.juror.byKey[mark.Key])", "since + mark.Lease"},
-	}},
-	{"a guest withholds old results", "TestAGuestWithholdsAResultThatNobodyHasAccepted", []patch{
-		{"jury/guests.go", "c.config.Stage.LeaveEpoch(now)", ""},
-	}},
-	{"until it has its name back", "TestAGuestDeliversItsOldResultsIfItsNameHadNoOtherHolder", []patch{
-		{"stage/holder/epochs.go", "b.old.end = b.old.lost; ", ""},
-	}},
-	{"also if its jury had freed that", "TestAGuestDeliversItsOldResultsIfNobodyTookItsFreedName", []patch{
-		{"jury/jury.go", "RegainTime = 90", "RegainTime = 0"},
-	}},
-	{"results on their way are thrown away", "TestAResultThatIsStillOnItsWayDoesNotOutlastItsEpoch", []patch{
-		{"jury/guests.go", "c.links.Disown()", ""},
-	}},
-	{"a guest gives up its permits", "TestAGuestStartsNoStepUntilItsOwnerHasHeardOfIt", []patch{
-		{"stage/holder/epochs.go", "o.until = min(o.until, now)", "_ = o"},
-	}},
-	{"and those on their way", "TestAGuestStartsNoStepUntilItsOwnerHasHeardOfIt", []patch{
-		{"stage/holder/owners.go", "o.link.KnowsOfLoss()", "true"},
-	}},
-	{"a guest refills old outputs", "TestAGuestComputesOldOutputsAgainForANewReader", []patch{
-		{"stage/holder/epochs.go", "max(h.logStart(b), b.oldEnd())", "h.logStart(b)"},
-	}},
 	{"keeping holders that prove their leases", "TestNoClientNoticesThatTheDirectoryIsAway", []patch{
 		{"jury/docket.go", "s.Proven(now)", "false"},
 	}},

@@ -216,15 +216,12 @@ var caught = regexp.MustCompile(`caught at seed .*`)
 func TestMutants(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
-			sources := apply(t, m.patches)
-			if !*runMutants {
+			if test := mutantScripts[m.name]; test != "" {
+				catchByScript(t, m.patches, test, m.breaks)
 				return
 			}
-			if test := mutantScripts[m.name]; test != "" {
-				out := runWith(t, sources, test)
-				if !bytes.Contains(out, []byte("--- FAIL: "+test)) || !bytes.Contains(out, []byte(m.breaks)) {
-					t.Fatalf("%s did not show %q:\n%s", test, m.breaks, out[max(len(out)-2000, 0):])
-				}
+			sources := apply(t, m.patches)
+			if !*runMutants {
 				return
 			}
 			out := runWith(t, sources, "TestSeeds", "-until", string(m.breaks), "-seeds", mutantSeeds, "-mode", mutantModes[m.name])
@@ -234,6 +231,23 @@ func TestMutants(t *testing.T) {
 			}
 			t.Logf("%s", line)
 		})
+	}
+	for _, m := range epochMutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			catchByScript(t, m.patches, m.test, m.breaks)
+		})
+	}
+}
+
+func catchByScript(t *testing.T, patches []patch, test string, breaks audit.Promise) {
+	t.Helper()
+	sources := apply(t, patches)
+	if !*runMutants {
+		return
+	}
+	if out := runWith(t, sources, test); !bytes.Contains(out, []byte("--- FAIL: "+test)) || !bytes.Contains(out, []byte(breaks)) {
+		t.Fatalf("%s did not show %q:\n%s", test, breaks, out[max(len(out)-2000, 0):])
 	}
 }
 
