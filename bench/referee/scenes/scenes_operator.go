@@ -271,6 +271,7 @@ func (s *scene) startUp(binary string) (*process, map[string]testbed.Row) {
 	s.must(err)
 	supervisor := s.watch("up", started)
 	serving := s.settle()
+	s.twoReleases = binary != s.baton
 	s.load(32)
 	return supervisor, serving
 }
