@@ -2,6 +2,7 @@ package health
 
 import (
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -15,8 +16,8 @@ import (
 // that are waiting. Only a holder that they reach, or cannot be asked about, is judged anew.
 // See journal/verdicts-for-resumes.md.
 
-// Witnesses get recheckPermits for that, and are asked up to roundsInPermit times in each.
-const recheckPermits, roundsInPermit = 3, 5
+// Witnesses are asked up to roundsInPermit times in a permit, and get as long as recheckAnswers polls of theirs may take.
+const roundsInPermit, recheckAnswers = 5, 3
 
 // absence is what is known of a holder since it was given up.
 type absence struct {
@@ -35,6 +36,15 @@ type recheck struct {
 	// missedAt is when the latest round was asked that has missed them. rounds has the later ones.
 	openedAt, askedAt, missedAt clock.Time
 	rounds                      []round
+	witness                     *Holder // the latest, or nil
+}
+
+// patience is longer at a gateway that reads its answers late, since a new verdict would wait for the same witnesses.
+func (d *Detector) patience(r *recheck) time.Duration {
+	if r.witness == nil {
+		return recheckAnswers * d.config.Permit
+	}
+	return recheckAnswers * d.answerTime(r.witness)
 }
 
 // round asks about two holders, since one may have exited alone.
@@ -92,7 +102,7 @@ func (d *Detector) renewVerdict(h *Holder, now clock.Time) {
 	}
 	reached := r.takeAnswers()
 	switch {
-	case reached || now-max(r.openedAt, r.missedAt) > recheckPermits*d.config.Permit:
+	case reached || now-max(r.openedAt, r.missedAt) > d.patience(r):
 		h.recheck, h.lapsed, h.inquiry, h.domain.inquiry = nil, true, nil, nil
 	case !h.sought:
 		h.recheck = nil
@@ -136,6 +146,6 @@ func (d *Detector) askAboutAbsent(r *recheck, now clock.Time) {
 		}
 	}
 	if next.questions != nil {
-		r.rounds = append(r.rounds, next)
+		r.rounds, r.witness = append(r.rounds, next), witness
 	}
 }

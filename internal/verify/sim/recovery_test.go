@@ -27,6 +27,23 @@ func TestLateWitnessesStillBringAVerdict(t *testing.T) {
 	}
 }
 
+// Its witnesses' answers take over three permits. If it judged the zone anew for that, the last resume would wait 3 s.
+func TestAVeryLateGatewayWaitsForItsWitnessesOnlyOnce(t *testing.T) {
+	t.Parallel()
+	const eachWay = 200 * time.Millisecond
+	for seed := range uint64(3) {
+		file := zonedWorkload(9, faultPlan{Do: "power-loss", Target: "whole-zone"})
+		file.Seed, file.Cluster.Proxies, file.Cluster.Gateways, file.Cluster.Machines.GatewayMachines = file.Seed+seed, 1, 3, 3
+		file.Faults = append(file.Faults, faultPlan{At: 5.17, Do: "lag", Target: "gateway-machine", Count: 3, Delay: seconds(eachWay.Seconds()), For: 4})
+		r := newReplay(file, replayOptions{lease: longLease, trace: tracer()})
+		r.run()
+		loss := r.fired[0]
+		if measured(t, "seed %d: the worst stream waited %v: %q", seed, loss.worstExtra, loss.worstStory); loss.worstExtra > 10*eachWay {
+			t.Error("that is over five round trips")
+		}
+	}
+}
+
 func TestASilentZonesIdleHoldersAreJudgedBeforeAnyResumeComes(t *testing.T) {
 	file := zonedWorkload(30, faultPlan{Do: "power-loss", Target: "zone"})
 	file.Cluster.Gateways, file.Cluster.Machines.Layout, file.Traffic[0].Streams = 1, "packed", 6
