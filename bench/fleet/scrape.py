@@ -8,7 +8,7 @@ import urllib.request
 WANTED = re.compile(
     r"baton_(stage_(busy_seconds|batches|positions|generations|spares|lag|backlog|uncopied)"
     r"|gateway_(exposed|generations|moves|suspicions|evictions|refused|relayed|tokens|cells|complaints)"
-    r"|link_sessions|proxy_(resum|errors|cut))"
+    r"|link_sessions|proxy_(resum|errors|cut|gateway_avoided))"
     r"|process_(resident_memory|cpu_seconds|network_transmit)"
 )
 

@@ -168,4 +168,6 @@ func (w *watch) shed(g *gateway) {
 
 // avoids reports whether a gateway comes after its peers for its lag or its record. For a stream that has lost its
 // gateway, those only count in [search.wait]: the line at the others may be far longer.
-func (s *search) avoids(g *gateway) bool { return (g.lags() || g.unsteady()) && !s.stranded() }
+func (s *search) avoids(g *gateway) bool { return g.avoided() && !s.stranded() }
+
+func (g *gateway) avoided() bool { return g.lags() || g.unsteady() }

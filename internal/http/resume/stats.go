@@ -13,6 +13,8 @@ type GatewayStats struct {
 	// Name has no password in it. Model and Version are empty if the gateway has not said.
 	Name, Model, Version string
 	Answers, Ready       bool
+	// Avoided means that it gets new requests last, because it lags or keeps stalling.
+	Avoided bool
 	// Requests counts the pool's own that are open.
 	Requests int
 	Counts
@@ -41,7 +43,8 @@ func (p *Pool) Stats() (stats []GatewayStats) {
 		if !slices.ContainsFunc(stats, func(s GatewayStats) bool { return s.Name == name }) {
 			stats = append(stats, GatewayStats{
 				Name: name, Model: g.serves.Model, Version: g.serves.Version,
-				Answers: g.alive(), Ready: g.alive() && g.beat.Ready, Requests: len(g.connections), Counts: *g.counts,
+				Answers: g.alive(), Ready: g.alive() && g.beat.Ready, Avoided: g.avoided(),
+				Requests: len(g.connections), Counts: *g.counts,
 			})
 		}
 	}

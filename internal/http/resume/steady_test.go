@@ -1,6 +1,7 @@
 package resume
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,6 +45,9 @@ func TestAGatewayWhoseTroubleRecursGetsNoNewRequestsThoughItLooksWell(t *testing
 				p := newPool(t, direct(a, b))
 				c.happens(a, b)
 				time.Sleep(10 * time.Second)
+				if told := slices.ContainsFunc(p.Stats(), func(g GatewayStats) bool { return g.Avoided }); told != c.avoided {
+					t.Errorf("the figures say that a gateway is avoided: %v", told)
+				}
 				if open(t, p); (a.postCount() == 0) != c.avoided {
 					t.Errorf("it got %d requests, and its busy peer %d", a.postCount(), b.postCount())
 				}

@@ -33,6 +33,7 @@ func (s scrape) proxied(g proxy.GatewayStats) {
 	s.common = map[string]string{"gateway": g.Name, "model": g.Model, "model_version": g.Version}
 	s.add("proxy_gateway_up", "1 while the gateway answers.", oneIf[g.Answers])
 	s.add("proxy_gateway_ready", "1 while the gateway would accept a request.", oneIf[g.Ready])
+	s.add("proxy_gateway_avoided", "1 while the gateway gets new requests last, because it lags or keeps stalling.", oneIf[g.Avoided])
 	s.add("proxy_requests", "The proxy's requests that are open at the gateway.", float64(g.Requests))
 	s.add("proxy_accepted_total", "New requests that the gateway accepted.", float64(g.Accepted))
 	s.add("proxy_resumed_total", "Requests that the gateway took on after they had lost theirs.", float64(g.Resumed))
