@@ -92,7 +92,12 @@ func (s *Gateway) needsNoCopy(p *place) bool {
 // once caught up, and may be far behind.
 func (s *Gateway) isNear(p *place, b *owner.Binding) bool {
 	soon := p.g.Fresh() || p.lacking(b)+s.fleet.RebuildQueue(at(b), p.now) < p.patience()
-	return b.Ready() && soon && (!b.Urgent() || !s.needsSlowInputs(p, b.Has())) // it says what it has once it is loaded
+	return b.Ready() && soon && !s.lacksSlowInputs(p, b)
+}
+
+// lacksSlowInputs is needsSlowInputs for a copy. That says how much it has only once it is asked to take over.
+func (s *Gateway) lacksSlowInputs(p *place, b *owner.Binding) bool {
+	return b.Urgent() && s.needsSlowInputs(p, b.Has())
 }
 
 // needsSlowInputs reports whether an heir that has some positions would read many inputs from a slow holder of the stage
@@ -121,7 +126,7 @@ func (p *place) patience() time.Duration {
 // that holder's exports, so a copy takes over only once it has caught up, or once its own holder has time for the rest.
 func (s *Gateway) awaitHeir(p *place) {
 	switch b := s.destination(p); {
-	case b != nil && b.Ready() && !isRebuild(b) && p.lacking(b) < shortWait && !(b.Urgent() && s.needsSlowInputs(p, b.Has())):
+	case b != nil && b.Ready() && !isRebuild(b) && p.lacking(b) < shortWait && !s.lacksSlowInputs(p, b):
 	case b != nil && b.LoadedAsItWas():
 		s.Load(b, wire.CatchingUp, p.now)
 	default:
