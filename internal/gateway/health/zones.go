@@ -6,7 +6,8 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// This file finds a zone that has fallen silent: two of its machines are late, and none has been heard since.
+// This file finds a zone that has fallen silent: two of its machines are late, and none has been heard since. Or all
+// are late, since a zone's machines may lose power a second apart.
 //
 // Load and pauses hit machines one by one, so they excuse nothing there. And the zone's gateways are likely gone too.
 // Their streams are about to resume here, and would each wait for a verdict on holders that this gateway has never used.
@@ -42,7 +43,7 @@ func (d *Detector) groupZones() {
 func (d *Detector) judgeZones(now clock.Time) {
 	for _, z := range d.zones {
 		late, was := z.lateMachines(), z.silent
-		z.silent = late >= silentMachines
+		z.silent = late >= silentMachines || len(z.machines) >= silentMachines && !slices.ContainsFunc(z.machines, (*domain).mayAnswer)
 		if d.watched > 0 && len(z.machines) >= silentMachines && d.links.Leased(now) {
 			d.watchZone(z, now)
 		}
@@ -96,6 +97,11 @@ func (z *zone) lateMachines() (late int) {
 		}
 	}
 	return late
+}
+
+// mayAnswer reports whether a machine has answered before, and has not been late since.
+func (m *domain) mayAnswer() bool {
+	return m.lastHeard != nil && !slices.ContainsFunc(m.holders, func(h *Holder) bool { return h.suspect && h.suspectedAt > m.heardAt })
 }
 
 // InSilentZone reports whether the holder's whole zone seems lost.

@@ -78,6 +78,42 @@ func TestAGatewayFindsTheLossOfAZoneThatItDoesNotUse(t *testing.T) {
 	}
 }
 
+// A zone's machines do not all lose power in the same instant. The last one has paused often, so by itself it would get over a second.
+func TestAZoneThatGoesMachineByMachineIsStillOneFact(t *testing.T) {
+	for _, later := range []seconds{0.05, 0.16, 0.5} {
+		t.Run(fmt.Sprint(later), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(3) {
+				file := zonedWorkload(9, faultPlan{})
+				file.Faults, file.Seed, file.Duration = nil, file.Seed+seed, 7
+				r := newReplay(file, replayOptions{lease: longLease, trace: tracer()})
+				last := r.stageHosts[0]
+				for i := range 10 {
+					r.at(3+seconds(i)*0.2, func() { r.stopHost(last, 110*time.Millisecond) })
+				}
+				var lost []*process
+				for _, p := range r.alive(func(p *process) bool { return p.holder != nil && p.host.zone == last.zone }) {
+					at := seconds(5)
+					if lost = append(lost, p); p.host == last {
+						at += later
+					}
+					r.at(at, func() { r.crash(p, betweenTurns, true, false) })
+				}
+				r.at(5+later+0.4, func() {
+					for _, f := range r.fronts {
+						for _, h := range f.process.owner.Holders() {
+							if slices.ContainsFunc(lost, func(p *process) bool { return p.name == h.Name }) != (h.State == "unreachable") {
+								t.Errorf("measured: seed %d: 400 ms after the last machine went, %s is %s", seed, h.Name, h.State)
+							}
+						}
+					}
+				})
+				r.run()
+			}
+		})
+	}
+}
+
 // Its short stops are too short to count as pauses. The last would cost a machine whose host is calm its work.
 func TestAMachineWhoseHostWithholdsItsCPUGetsTimeForALongerPause(t *testing.T) {
 	t.Parallel()
