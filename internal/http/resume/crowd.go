@@ -65,11 +65,12 @@ func (s *search) wait(g *gateway) time.Duration {
 	if g.lags() {
 		lag = g.lag
 	}
-	if g.unsteady() {
-		lag = max(lag, moveTime)
-	}
 	if !g.beat.Ready && g.state != unknown {
 		lag = max(lag, fullLag)
 	}
-	return s.lineTime(g.asking.Load()) + lag
+	line := s.lineTime(g.asking.Load())
+	if g.unsteady { // it accepts a crowd far sooner than it can serve it
+		return lagRatio*line + max(lag, moveTime)
+	}
+	return line + lag
 }

@@ -92,7 +92,8 @@ type gateway struct {
 	lossy          bool          // its lost packets alone make it lag
 	betterPeers    int           // 0 unless it lags far behind most
 	record         record
-	steadierPeers  int           // 0 unless its record is far worse than most
+	unsteady       bool          // its record is far worse than most
+	steadierPeers  int           // 0 unless enough of those are ready to take its streams
 	dialledAt      time.Duration // when the pulse was last asked for
 	hangUpPulse    context.CancelCauseFunc
 	shunnedUntil   time.Duration

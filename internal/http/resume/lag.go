@@ -42,7 +42,7 @@ func (g *gateway) peers() peerGroup { return peerGroup{g.serves, g.protocol, g.c
 
 // noteLags is called at every tick.
 func (w *watch) noteLags() {
-	ready := map[peerGroup][]*gateway{}
+	ready, known := map[peerGroup][]*gateway{}, map[peerGroup][]*gateway{}
 	ours, all := 0, 0
 	for _, g := range w.gateways {
 		ours, all = ours+len(g.connections), all+g.load()
@@ -50,7 +50,10 @@ func (w *watch) noteLags() {
 		g.lossy, g.tokenLag = forLoss > leastLag, max(forLoss, time.Duration(g.beat.Lag)*time.Millisecond)
 		g.lag += (min(max(g.tokenLag, g.pulseLag()), g.lag+3*leastLag) - g.lag) / lagInertia // however long one pause was
 		g.recentLag = max(g.lag, g.recentLag-g.recentLag/lagMemory)
-		if g.state == beating && g.alive() && g.beat.Ready && !g.retired {
+		if g.state != beating || g.retired {
+			continue
+		}
+		if known[g.peers()] = append(known[g.peers()], g); g.alive() && g.beat.Ready {
 			ready[g.peers()] = append(ready[g.peers()], g)
 		}
 	}
@@ -62,7 +65,7 @@ func (w *watch) noteLags() {
 		}
 	}
 	for _, g := range w.gateways {
-		w.judgeRecord(g, ready[g.peers()])
+		w.judgeRecord(g, known[g.peers()], ready[g.peers()])
 	}
 }
 
@@ -80,10 +83,10 @@ func (g *gateway) pulseLag() time.Duration {
 	return 0
 }
 
-// mostPeers counts a gateway's peers that are better, or returns 0 unless they are most of the ready ones.
-func (g *gateway) mostPeers(ready []*gateway, better func(peer *gateway) bool) int {
+// mostPeers counts a gateway's peers that are better, or returns 0 unless they are most.
+func (g *gateway) mostPeers(peers []*gateway, better func(peer *gateway) bool) int {
 	ahead, others := 0, 0
-	for _, peer := range ready {
+	for _, peer := range peers {
 		switch {
 		case peer == g:
 		case better(peer):
@@ -147,7 +150,7 @@ func (w *watch) shed(g *gateway) {
 		return
 	}
 	var stall time.Duration
-	if g.unsteady() {
+	if g.steadierPeers > 0 {
 		stall = g.record.nextDelay()
 	}
 	for c := range g.connections {
@@ -156,7 +159,10 @@ func (w *watch) shed(g *gateway) {
 		}
 		cost := max(moveTime+w.lineTime(g.moving.Load())/time.Duration(peers), w.moves.mean())
 		reading := c.waits.Load()%2 == 1 // or else it would not go on
-		if c.gain(stall) >= cost && reading && c.ctx.Err() == nil {
+		if gain := c.gain(stall); gain >= cost && reading && c.ctx.Err() == nil {
+			if gain > stall { // or the record would renew itself
+				g.record.add(w.clock, gain)
+			}
 			c.shed = true
 			g.moving.Add(1)
 			c.hangUp(errLagging)
@@ -170,4 +176,4 @@ func (w *watch) shed(g *gateway) {
 // gateway, those only count in [search.wait]: the line at the others may be far longer.
 func (s *search) avoids(g *gateway) bool { return g.avoided() && !s.stranded() }
 
-func (g *gateway) avoided() bool { return g.lags() || g.unsteady() }
+func (g *gateway) avoided() bool { return g.lags() || g.unsteady }

@@ -43,6 +43,7 @@ type fake struct {
 	answersAfter time.Duration      // for each post
 	queuesUntil  chan struct{}      // the next post waits for this, and then loses its connection
 	late         time.Duration      // is added to every stream's gap
+	latePost     int                // if not 0, only that post's stream is late
 	heldUntil    map[bool]time.Time // see hold
 	cutsAfter    time.Duration      // how long each stream lasts, unless 0
 }
@@ -148,7 +149,7 @@ func (f *fake) RoundTrip(r *http.Request) (*http.Response, error) {
 	if pulse {
 		go f.sendBeats(ctx, writer)
 	} else {
-		go f.sendTokens(r, writer, f.gap)
+		go f.sendTokens(r, writer, f.gap, f.posts)
 		if f.cutsAfter > 0 {
 			time.AfterFunc(f.cutsAfter, func() { writer.CloseWithError(io.ErrUnexpectedEOF) })
 		}
@@ -181,14 +182,18 @@ func (f *fake) sendBeats(ctx context.Context, w io.Writer) {
 	}
 }
 
-func (f *fake) sendTokens(r *http.Request, w io.WriteCloser, gap time.Duration) {
+func (f *fake) sendTokens(r *http.Request, w io.WriteCloser, gap time.Duration, post int) {
 	var request struct {
 		Seen []int `json:"seen_token_ids"`
 	}
 	_ = json.NewDecoder(r.Body).Decode(&request)
 	for token := len(request.Seen); token < streamTokens; token++ {
 		left := gap
-		f.with(func() { left += f.late })
+		f.with(func() {
+			if f.latePost == 0 || f.latePost == post {
+				left += f.late
+			}
+		})
 		for ; left > 0; left -= time.Second {
 			if !f.wait(r.Context(), min(left, time.Second)) {
 				return

@@ -69,7 +69,7 @@ func (w *watch) tellCuts(g *gateway) {
 		g.untold = untold{dueAt: w.clock + time.Second}
 		go w.config.Logger.Warn("took requests from a gateway", "gateway", g.String(),
 			"for_silence", u.silent, "for_lag", u.lagging, "last_pulse", g.quiet, "lag", g.lag.Round(time.Millisecond),
-			"unsteady", g.unsteady(), "a_move_takes", w.moves.mean().Round(time.Millisecond))
+			"unsteady", g.unsteady, "a_move_takes", w.moves.mean().Round(time.Millisecond))
 	}
 }
 

@@ -19,7 +19,7 @@ const (
 	lapseGap = time.Second
 )
 
-// lapse is a stall of a gateway's pulse, or a lag.
+// lapse is a stall of a gateway's pulse, or a lag, with the longest delay that it is known to have caused.
 type lapse struct{ at, delay time.Duration }
 
 // record has a gateway's latest lapses, from the oldest.
@@ -51,14 +51,15 @@ func (w *watch) noteStall(g *gateway) {
 }
 
 // judgeRecord is called at every tick, once it is known which gateways lag.
-func (w *watch) judgeRecord(g *gateway, readyPeers []*gateway) {
+func (w *watch) judgeRecord(g *gateway, peers, readyPeers []*gateway) {
 	if g.lags() && g.lag > leastLag {
 		g.record.add(w.clock, g.lag)
 	}
 	g.record.forget(w.clock)
-	if g.steadierPeers = 0; len(g.record) == unsteadyAfter {
-		g.steadierPeers = g.mostPeers(readyPeers, func(peer *gateway) bool { return len(peer.record) <= 1 && !peer.lags() })
+	isSteady := func(peer *gateway) bool { return len(peer.record) <= 1 && !peer.lags() }
+	// Peers count here though they are full or late, as a crowd of resumes makes them just when the record matters most.
+	g.unsteady = len(g.record) == unsteadyAfter && g.mostPeers(peers, isSteady) > 0
+	if g.steadierPeers = 0; g.unsteady {
+		g.steadierPeers = g.mostPeers(readyPeers, isSteady)
 	}
 }
-
-func (g *gateway) unsteady() bool { return g.steadierPeers > 0 }

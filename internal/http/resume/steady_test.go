@@ -2,6 +2,7 @@ package resume
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -86,4 +87,40 @@ func TestStreamsLeaveAnUnsteadyGatewayBetweenItsStallsIfThoseCostMoreThanAMove(t
 			})
 		})
 	}
+}
+
+func TestACrowdSparesAnUnsteadyGatewayThoughItFillsTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lost, unsteady, full := newFake(), newFake(), newFake()
+		unsteady.answersAfter, full.answersAfter = time.Second, time.Second
+		manyPools(t, 1, 600, lost, unsteady, full)
+		stall(3, unsteady)
+		full.with(func() { full.beat.Ready = false })
+		lost.with(func() { lost.beat.Ready = false })
+		time.Sleep(2 * tick)
+		lost.kill()
+		if time.Sleep(turnPatience + tick); unsteady.postCount() == 0 || unsteady.postCount() > full.postCount()/lagRatio {
+			t.Errorf("the unsteady gateway got %d resumes, and the full one %d", unsteady.postCount(), full.postCount())
+		}
+	})
+}
+
+func TestOnceASmallLagHasKeptMakingTokensLateTheOtherStreamsLeaveToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := newFake(), newFake()
+		a.gap, b.beat.Live = 400*ms, 1000
+		p := newPool(t, direct(a, b))
+		var reading sync.WaitGroup
+		for range unsteadyAfter + 1 {
+			s := open(t, p)
+			reading.Go(func() { wantWhole(t, s, 1) })
+		}
+		time.Sleep(2 * time.Second)
+		a.lag(40 * ms)
+		for post := range unsteadyAfter {
+			a.with(func() { a.late, a.latePost = 200*ms, post+1 })
+			time.Sleep(lapseGap)
+		}
+		reading.Wait()
+	})
 }
