@@ -125,7 +125,7 @@ var healthMutants = []policyMutant{
 	{"more dials for a lossy machine", "TestLossyMachineThatCannotBeLeftSeldomLosesItsWork", []patch{
 		{"gateway/health/loss.go", "m.loss.missesNeeded()-silent", "-silent"},
 	}},
-	{"stalls", "TestMachinesPauseWithinAPermitCostsItNoWork", []patch{
+	{"stalls", "TestAPollsTimeDoesNotRunWhileItsGatewayStalls", []patch{
 		{"gateway/health/waits.go", "case h.unanswered < d.answerTime(h) && ", "case false && "},
 	}},
 	{"a machine's first heartbeats", "TestASilentMachineIsGivenUpLittleOverAPermitLater", []patch{
@@ -158,8 +158,8 @@ var healthMutants = []policyMutant{
 	{"the queue at an heir", "TestStreamsLeaveASlowHeirAtThePaceOfItsPeers", []patch{
 		{"gateway/steer/moves.go", "min(max(staying, shortWait), maxMovedRebuild)", "staying+time.Hour"},
 	}},
-	{"a mean of withheld CPU", "TestABusyMachineWhoseHostWithholdsMostOfItsCPUIsLeft", []patch{
-		{"gateway/health/health.go", "d.judgeWithheld(h, now)", ""},
+	{"a mean of withheld CPU", "TestABusyMachineThatIsStoppedBrieflyForHalfOfTheTimeIsLeft", []patch{
+		{"gateway/health/withheld.go", "m.withheld.share > mostWithheld", "false"},
 	}},
 	{"busy is not sick", "TestMachineThatIsBusyWithItsOwnWorkKeepsIt", []patch{
 		{"gateway/health/slow.go", "used += other.Report.CPU.Used", ""},

@@ -61,6 +61,27 @@ func TestPausesOfAStageAndItsGatewayDoNotAddUp(t *testing.T) {
 	s.expectNoEviction()
 }
 
+// The stage's pause is longer than a permit, but the gateway could have heard an answer for less than that.
+func TestAPollsTimeDoesNotRunWhileItsGatewayStalls(t *testing.T) {
+	const stall = 70 * time.Millisecond
+	evictions := 0
+	for short := time.Millisecond; short < 12*time.Millisecond; short += 4 * time.Millisecond {
+		for phase := time.Duration(0); phase < 60*time.Millisecond; phase += 2 * time.Millisecond { // of the heartbeat
+			s := newScript(t, replicas(2), func(s *setup) { s.hosts, s.cost, s.maxPositions = 1, time.Millisecond, 2000 })
+			c := s.request(10, 1000)
+			s.runFor(300*time.Millisecond + phase)
+			s.freezeFor(s.at(c, 1), betweenTurns, s.permit-short+stall/2)
+			s.runFor(s.permit - short)
+			s.after(stall, s.freeze(s.gateway(), betweenTurns, false))
+			s.runFor(400 * time.Millisecond)
+			evictions += int(s.gateway().owner.Stats().Evictions)
+		}
+	}
+	if measured(t, "%d evictions", evictions); evictions > 0 {
+		t.Error("want none")
+	}
+}
+
 // Hiccups come one after another, in the clusters and loads that seeds draw.
 func TestSeededHiccupsRedoNoStep(t *testing.T) {
 	t.Parallel()

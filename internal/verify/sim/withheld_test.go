@@ -9,6 +9,11 @@ import (
 // It returns how many stages the first ran just before, and two seconds later.
 func withheldRun(t *testing.T, seed uint64, machines int, share float64) (r *replay, before, after int) {
 	t.Helper()
+	return stoppedRun(t, seed, machines, func(r *replay, h *host) { r.withhold(h, share, 5*time.Millisecond) })
+}
+
+func stoppedRun(t *testing.T, seed uint64, machines int, stop func(*replay, *host)) (r *replay, before, after int) {
+	t.Helper()
 	file := zonedWorkload(6, faultPlan{})
 	file.Faults, file.Seed, file.Duration = nil, file.Seed+seed, 6
 	file.Cluster.Work, file.Traffic[0].Streams, file.Traffic[0].Output = 1500, 300, lengths{400, 0.3, 800}
@@ -25,10 +30,10 @@ func withheldRun(t *testing.T, seed uint64, machines int, share float64) (r *rep
 	r.at(3.99, running(&before))
 	r.at(5.99, running(&after))
 	for _, h := range r.stageHosts[:machines] {
-		r.at(4, func() { r.withhold(h, share, 5*time.Millisecond) })
+		r.at(4, func() { stop(r, h) })
 	}
 	r.run()
-	measured(t, "with %v withheld from %d, the first ran %d stages and then %d; moves %v", share, machines, before, after, r.waits.moves)
+	measured(t, "the first of %d machines ran %d stages and then %d; moves %v", machines, before, after, r.waits.moves)
 	return r, before, after
 }
 
@@ -38,6 +43,20 @@ func TestABusyMachineWhoseHostWithholdsMostOfItsCPUIsLeft(t *testing.T) {
 		if _, before, after := withheldRun(t, seed, 1, 0.6); before == 0 || after > before/10 {
 			t.Error("want nine tenths of its work gone")
 		}
+	}
+}
+
+// No stage calls itself stopped for stops so short and even.
+func TestABusyMachineThatIsStoppedBrieflyForHalfOfTheTimeIsLeft(t *testing.T) {
+	t.Parallel()
+	const stop = 15 * time.Millisecond
+	_, before, after := stoppedRun(t, 0, 1, func(r *replay, h *host) {
+		for at := time.Duration(0); at < 2*time.Second; at += 2 * stop {
+			r.after(at, func() { r.stopHost(h, stop) })
+		}
+	})
+	if before == 0 || after > before/10 {
+		t.Error("want nine tenths of its work gone")
 	}
 }
 
