@@ -26,3 +26,12 @@
 | Accept only the doubtful lines that the gateway had before its upgrade | Programs that follow the manual write new ones at each start, as the referee does |
 
 None of these helps with a tenant's UUID, which is the likeliest such heading: it is made by the same generator as a key.
+
+**A last attempt** was allowed to break the manual's terms, if stored files still opened whole. That leaves nothing to change. A file whose only line is a UUID is a key file that ea9b975e's manual describes, and it is also the known test's input. One parser cannot take it for a key and for a heading.
+
+| What else could tell them apart | Why not |
+| --- | --- |
+| A line that declares a new format, in which every key needs `name=` | Whoever writes that line would also write `#` |
+| The file's date, or a note of the keys that the gateway had before | A stored file arrives with a new date, and on a machine with no note, whenever Kubernetes mounts it |
+| Refuse to start until each doubtful line has `name=` or `#` | Nothing would pass in silence, but the stored file does not open. A reload could only drop working keys or keep the bug |
+| A list of words, such as `PRODUCTION` | It would cost almost no real key. But it ends one heading at a time, and neither the UUID nor the account number |

@@ -31,3 +31,15 @@ A real `mv` to another file system was paused while it copied, and an exit's las
 Every gateway has a second folder, that of its history. An exit now leaves a copy of its last file there, so the lines are no longer gone for good. But the bill still lacks them unless the operator sums that copy too, so the bug stays open.
 
 The next gateway could put the copy back, if the file and a marker beside it had both gone. That was designed and not built. A folder that was renamed and collected, as the manual advises, looks the same. So the right way to collect would bring the same lines again in a later collection, and bill them twice wherever collections are summed apart. That is likelier than the loss.
+
+## A fourth attempt
+
+This one let a fix break the manual's terms. Three ideas were tried with GNU `mv`, slowed by `strace`, from a disk to a tmpfs.
+
+| Idea | What it showed |
+| --- | --- |
+| An exit renames every file in the folder. `mv` keeps its source if a file that it has listed is gone | With the first of four files under way, `mv` failed and nothing was lost. With the last under way, it exited 0 and the exit's file was in neither place. So the window only shrinks to the last file, and every other collector that runs just then fails too |
+| Keep a hard link to each finished file beside the history, and put it back if its last other name goes before its access time shows a read | A read did move the access time. But `gzip` refuses a file that has another link, and the manual promises that it works. It also needs one file system, mounted without `noatime` |
+| Hold the file open in place of the link | Argued. It would end the move that outlasts two files. But the gateway that has exited holds nothing, and one that is scaled away has no successor |
+
+**Why it stays open.** `mv` decides what to copy before the exit writes, and then removes all that is there. So the lines can only last outside the folder, and no process is left to bring them back. The spare keeps them, and summing it with the collection gives the right bill.

@@ -25,6 +25,17 @@ counts a stage that is kept out as missing, so its next process settles the matt
 
 **What would end it** is a witness that is no machine of the stage: a book that ships with the weights, or another stage's machine that loads this slice once. Neither was built. A shipped book holds only for one kind of processor and one build of the libraries. A second slice can take more memory than a serving process has, and its machine may lack the weights.
 
+**A third reading** looked for evidence that the twins do not share, and built nothing.
+
+| Evidence | Why it does not decide |
+| --- | --- |
+| The engine's agreement with itself, across batches, chunks and an export | A damaged weight is wrong in the same way in all of them, and the known test's fault is of that kind |
+| Writing each page twice, minutes apart | It stops a brief fault from writing pages. The known test's lasts as long as it likes, and a lone machine would go unchecked meanwhile |
+| A digest of the weights and the build, beside each answer | It shows that two machines differ, and not which is right. If they are equal, the fault is in the hardware, of either |
+| The neighbouring stages' books | Their inputs are made up, and owe nothing to this stage's outputs |
+
+So `tie-loser-stays-out` and `brief-fault-bars-own-machine` have flipped only where the fault began after the pages were written. The rest of them can flip only if `wrong-engine-takes-sound-name` flips back, which gives wrong answers.
+
 ## Checks that never paused
 
 A process that disputes a page first computes eight known ones, with no pause. An error did not count as one of the eight, so an engine that began to fail was checked for ever,

@@ -46,6 +46,11 @@ func TestGatewayThatReachesAnotherAgainIsNotCutOff(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, func(s *setup) { s.gateways, s.hosts, s.lease = 2, 3, longLease })
 	gateway := s.crowd(8, 200)[0].stream.gateway
+	for range 4 { // these are not sent away, so their holders go on owing an answer
+		c := s.newClient(0, 10, 500)
+		c.via, c.request.Resumable = gateway, false
+	}
+	s.runFor(100 * time.Millisecond)
 	cutOff := func() bool { return strings.Contains(fmt.Sprint(gateway.owner.Admits(gateway.clock())), "cut off") }
 	s.after(6*time.Second, forAll(s.stagesWhere(anyStage), func(p *process) func() { return pause(s.world, p) }))
 	s.after(time.Second, isolate(s.world, gateway))

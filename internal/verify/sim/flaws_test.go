@@ -239,6 +239,21 @@ func TestADivergenceStartsACheckAtOnce(t *testing.T) {
 	s.expect(took < 3*time.Second, "it was found after %v", took)
 }
 
+func TestAStreamOutlivesAWrongHolderThatWasLostBeforeItGaveAnything(t *testing.T) {
+	s := newChecked(t, 2, func(s *setup) { s.cost = 20 * time.Millisecond })
+	c := s.request(10, 1500)
+	s.next(record.Stepped, 0)
+	bad := s.at(c, 0)
+	s.freezeFor(bad, betweenTurns, 600*time.Millisecond)
+	s.awaitTokens(c, 5)
+	s.expect(s.at(c, 0) != bad, "it has kept its work")
+	s.flaws = append(s.flaws, flaw{replica: bad.info.Replica, share: 1})
+	s.awaitConviction(bad)
+	s.runFor(time.Second)
+	s.expect(!c.done, "measured: the stream ended with %v", c.err)
+	s.finish()
+}
+
 func TestAStreamOutlivesAnHeirThatComputesWrongly(t *testing.T) {
 	s := newChecked(t, 2, func(s *setup) { s.cost = 20 * time.Millisecond })
 	c := s.request(10, 1500)

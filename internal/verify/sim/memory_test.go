@@ -107,17 +107,19 @@ func TestWithNoDiskOnlyWhatASurvivorCanRebuildIsAccepted(t *testing.T) {
 
 // Resumes are never refused, so they can be more than a survivor can hold.
 func TestLongerRebuildsDoNotStarveAShortOne(t *testing.T) {
-	s := costly(t, replicas(1), func(s *setup) {
-		s.stages, s.disks, s.memory, s.cost, s.stepDelay, s.keepTurns = 1, false, 40<<20, 250*time.Microsecond, 8*time.Millisecond, 0
-	})
-	for i := range 30 {
-		c := s.newClient(time.Duration(i)*time.Millisecond, 600+20*i, 400)
-		c.request.Resumed, c.request.Earlier.Generation = true, 1
-	}
-	s.runFor(90 * time.Second)
-	measured(t, "the worst wait is %v", longestWait(s.clients))
-	for _, c := range s.clients {
-		s.expect(c.err == nil && c.longestWait < 15*time.Second, "client %d waited %v, and ended with %v", c.number, c.longestWait, c.err)
+	for _, memory := range []int64{30 << 20, 40 << 20} {
+		s := costly(t, replicas(1), func(s *setup) {
+			s.stages, s.disks, s.memory, s.cost, s.stepDelay, s.keepTurns = 1, false, memory, 250*time.Microsecond, 8*time.Millisecond, 0
+		})
+		for i := range 30 {
+			c := s.newClient(time.Duration(i)*time.Millisecond, 600+20*i, 400)
+			c.request.Resumed, c.request.Earlier.Generation = true, 1
+		}
+		s.runFor(90 * time.Second)
+		measured(t, "the worst wait is %v", longestWait(s.clients))
+		for _, c := range s.clients {
+			s.expect(c.err == nil && c.longestWait < 15*time.Second, "client %d waited %v, and ended with %v", c.number, c.longestWait, c.err)
+		}
 	}
 }
 

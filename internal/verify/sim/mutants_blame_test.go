@@ -191,7 +191,7 @@ var checksMutants = []policyMutant{
 	{"a check after a divergence", "TestADivergenceStartsACheckAtOnce", []patch{
 		{"gateway/owner/makers.go", "o.config.Policy.Diverged(b)", ""},
 	}},
-	{"an heir that diverged made nothing", "TestAStreamOutlivesAnHeirThatComputesWrongly", []patch{
+	{"a holder that passed nothing on made nothing", "TestAStreamOutlivesAWrongHolderThatWasLostBeforeItGaveAnything", []patch{
 		{"gateway/owner/makers.go", "positions == 0", "false"},
 	}},
 	{"spoilt stages use no stored state", "TestAConvictionRepeatsNoEarlierStepOfAPromptThatBeganFromState", []patch{

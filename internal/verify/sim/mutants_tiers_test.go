@@ -10,7 +10,7 @@ var tiersMutants = []policyMutant{
 	{"a stalled stream makes way for results", "TestBatchResultsDoNotHoldAnOnlyReplicaWhoseDrainHasTimedOut", []patch{
 		{"stage/holder/victims.go", "case s.holdsUpSource &&", "case false &&"},
 	}},
-	{"a return takes kept results over", "TestAPreemptedResumeReturnsToTheResultThatItsHolderKept", []patch{
+	{"a return takes kept results over", "TestAPreemptedStreamReturnsToTheResultThatItsHolderKept", []patch{
 		{"stage/holder/reuse.go", "h.keptForReturn(m)", "nil"},
 	}},
 	{"a pause ends a slice", "TestAPausedPromptStopsInTheMiddleOfASlice", []patch{

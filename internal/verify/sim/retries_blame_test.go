@@ -274,7 +274,11 @@ func TestACopyThatHasMetNoFailureSharesTheCount(t *testing.T) {
 
 // One copy has lost two processes before another's first call.
 func TestCopiesThatStartAMomentApartEndFourProcessesInAll(t *testing.T) {
-	most := endedByCopies(t, 3, 11, 110, 118, 222)
+	seeds := []uint64{110, 118, 222}
+	for seed := range uint64(48) { // about one in twelve needs the wait
+		seeds = append(seeds, seed)
+	}
+	most := endedByCopies(t, 3, seeds...)
 	measured(t, "they ended at most %d processes", most)
 	expectNil(t, beyond(most, maxRepeats))
 }

@@ -253,6 +253,28 @@ func TestUnsentBatchOutputsBlockNoStandardRequest(t *testing.T) {
 	s.expect(chat.err == nil && job.err == nil, "the batch request ended with %v", job.err)
 }
 
+// The stream gives its holder up before that has delivered its result. The peer is full, so it is preempted there, and goes back.
+func TestAPreemptedStreamReturnsToTheResultThatItsHolderKept(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, roomFor(1, 400), oneStage, replicas(2))
+	s.runFor(3 * time.Second)
+	other := s.ofTier(wire.Batch, 300, 100)
+	c := s.ofTier(wire.Batch, 300, 20)
+	first, peer := s.at(c, 0), s.at(other, 0)
+	s.expect(peer != first, "both streams have one holder")
+	steps := s.count(record.Stepped, first)
+	s.await("a step", func() bool { return s.count(record.Stepped, first) > steps })
+	s.gateway().turn(func(clock.Time) { s.gateway().owner.Revoke(s.peerOf(first), "it stopped answering") })
+	heal := s.block(first, s.gateway())
+	s.next(record.Lost, 0)
+	heal()
+	s.await("the preemption", func() bool { return c.done || c.stream.generation.PreemptedAt().Holders != nil })
+	s.expect(!c.done, "it was never preempted")
+	peer.drain()
+	redone := s.finish().RedoneSteps
+	s.expect(redone == 0, "measured: %d steps were redone", redone)
+}
+
 // The resume gives its holder up before that has delivered its result. The peer is full, so it is preempted there, and goes back.
 func TestAPreemptedResumeReturnsToTheResultThatItsHolderKept(t *testing.T) {
 	t.Parallel()
