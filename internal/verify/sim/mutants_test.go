@@ -281,7 +281,7 @@ func apply(t *testing.T, patches []patch) map[string]string {
 	return sources
 }
 
-var testHeading = regexp.MustCompile(`(?m)^func Test\w+\(`)
+var testHeading = regexp.MustCompile(`(?m)^func (Test|Fuzz)\w+\(`)
 
 // runWith runs one test of this package on patched sources, and returns its output.
 // It names the other tests "_", since compiling those would take most of the time.
