@@ -238,6 +238,7 @@ All entries follow, by subject.
 - [Checking the tests that were changed, a third time](checking-changed-tests-3.md)
 - [Checking the tests that were changed, a fourth time](checking-changed-tests-4.md)
 - [Timed in turn with release ea9b975e](in-turn-with-ea9b975e.md)
+- [Timing each interface](timing-each-interface.md)
 - [Checking the tests that were changed, a fifth time](checking-changed-tests-5.md)
 
 ## The code and the manual
@@ -247,4 +248,5 @@ All entries follow, by subject.
 - [What the redesigns deleted and added](size.md)
 - [Folders by part, and a manual by task](layout-and-manual.md)
 - [Thresholds that left the manual](thresholds-that-left-the-manual.md)
+- [A manual by reader](a-manual-by-reader.md)
 - [A newcomer's trial](newcomer.md)

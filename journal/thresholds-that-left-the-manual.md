@@ -4,7 +4,7 @@ A model tester found the manual full of riddles. Many were thresholds that no us
 
 Two rows of the limits and one of the cells' described the votes that [the book of answers](book-of-answers.md) replaced. They were deleted.
 
-The aim was 22,000 words, and the manual still has about 38,000. Most of the rest is reference: fields, limits, errors, protocols, steps of guides and 3,500 words of known issues. Reaching the aim would take dropping whole pages, or having fewer features and bugs to describe.
+The aim was 22,000 words, and the manual still has about 38,000. Most of the rest is reference: fields, limits, errors, protocols, steps of guides and 3,500 words of known issues. Reaching the aim would take dropping whole pages, or having fewer features and bugs to describe. [Ten pages went later](a-manual-by-reader.md), among them some that are named below.
 
 ## `docs/limits.md`
 
