@@ -19,7 +19,7 @@ var healthMutants = []policyMutant{
 	{"a silent zone is judged whole", "TestASilentZonesIdleHoldersAreJudgedBeforeAnyResumeComes", []patch{
 		{"gateway/health/witnesses.go", " || h.InSilentZone()", ""},
 	}},
-	{"an idle holder's permit shrinks", "TestZoneThatKeepsFailingIsTrustedLaterEachTime", []patch{
+	{"an idle holder's permit shrinks", "TestAnIdleStagesLossIsFoundSoonAfterAHiccup", []patch{
 		{"gateway/health/silence.go", "d.reviewPermit(h)", ""},
 	}},
 	{"streams before copies", "TestStreamsGoOnBeforeTheirStandbysAreMadeAgain", []patch{

@@ -118,3 +118,27 @@ func pauseMachine(w *world, victim *process) func() {
 	}
 	return nil
 }
+
+// The idle stage last reported during a hiccup, and its busy neighbour has shown since that this is over.
+func TestAnIdleStagesLossIsFoundSoonAfterAHiccup(t *testing.T) {
+	s := newScript(t, replicas(4), oneStage, func(s *setup) { s.hosts, s.maxPositions, s.lease = 2, 20000, longLease })
+	heal := raise(&s.network.lag, 100*time.Millisecond)
+	for range 8 {
+		s.newClient(0, 10, 8)
+	}
+	s.awaitClients()
+	heal()
+	busy := s.at(s.request(10, 10000), 0)
+	s.runFor(5 * time.Second)
+	s.freezeFor(s.pick(func(p *process) bool { return p.holder != nil && p != busy && p.info.Host == busy.info.Host }), betweenTurns, time.Minute)
+	began, before := s.now, len(s.clients)
+	for range 12 {
+		s.newClient(0, 10, 1)
+	}
+	for _, c := range s.clients[before:] {
+		s.await("its end", func() bool { return c.done })
+	}
+	measured(t, "new requests took %v", s.now-began)
+	s.expect(s.gateway().owner.Stats().Evictions == 1, "none of them met the frozen stage")
+	s.expect(s.now-began < 400*time.Millisecond, "want at most 400 ms")
+}

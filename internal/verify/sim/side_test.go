@@ -119,6 +119,6 @@ func TestAStateThatACallSpoilsIsNotExportedAfterIt(t *testing.T) {
 		s.runFor(after)
 		s.askAbout(c, 192, 2)
 		s.awaitClients()
-		s.expect(len(s.problems) == 0, "%q", s.problems)
+		s.expect(len(s.problems) == 0, "measured: %q", s.problems)
 	}
 }
