@@ -36,7 +36,7 @@ func (p *pauses) lately(now clock.Time) time.Duration {
 func (d *Detector) notePause(h *Holder, now clock.Time) {
 	m, length := h.domain, min(h.unanswered, now-d.witnesses(h).since)-d.config.Permit/4
 	if h.suspect && m.heardAt < h.suspectedAt && d.heardByLook > h.suspectedAt && length > 0 && length < maxPause {
-		m.pauses = pauses{max(m.pauses.lately(now), length), now}
+		m.pauses = pauses{m.pauses.lately(now) + length, now}
 	}
 }
 
