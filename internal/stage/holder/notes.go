@@ -36,11 +36,11 @@ func (h *Holder) noteCopies() int64 { return wire.NoteCopies(h.config.Spec, h.co
 // finalNoteBytes is what each of a binding's copies of its notes would take after its last token. It goes by
 // those so far, and before the first token by the longest that they may be.
 func (b *binding) finalNoteBytes(copies int64) int64 {
-	made, all := int64(b.computed()-b.firstToken()), int64(b.positions-b.firstToken())
-	switch {
-	case b.noteBytes == 0 || copies == 0:
+	if copies == 0 || b.noteBytes == 0 { // first, since every report asks this of every binding
 		return 0
-	case made <= 0:
+	}
+	made, all := int64(b.computed()-b.firstToken()), int64(b.positions-b.firstToken())
+	if made <= 0 {
 		return all * int64(wire.NoteOverhead+b.noteBytes)
 	}
 	skipped := int64(min(b.seen.Length, len(b.notes)) * wire.NoteOverhead)
