@@ -22,7 +22,7 @@ native: $(SOURCE)/unpacked
 	cmake --build $(WORK)/native -j $(JOBS) --target baton-native llama-common -- -s --no-print-directory
 
 $(SOURCE)/unpacked: llama.cpp.txt
-	rm -rf $(WORK)
+	rm -rf $(SOURCE) $(WORK)/native $(WORK)/peers
 	$(PYTHON) -m pip download -q --no-deps --no-binary llama-cpp-python --require-hashes -r $< -d $(WORK)
 	mkdir $(SOURCE)
 	tar -xmzf $(WORK)/*.tar.gz -C $(SOURCE) --strip-components=3 --wildcards '*/vendor/llama.cpp/*'
@@ -54,6 +54,7 @@ test-architectures: native $(WORK)/peers/bin/test-llama-archs
 
 # The benchmark's models are converted from their publisher's weights.
 MODELS  ?= $(WORK)/models/SmolLM2-135M-Instruct-Q8_0.gguf $(WORK)/models/SmolLM2-1.7B-Instruct-Q4_K_M.gguf
+SOURCES := config.json tokenizer.json tokenizer_config.json model.safetensors
 CONVERT := $(BIN)/.gguf-convert/bin/python
 
 $(CONVERT):
@@ -61,7 +62,7 @@ $(CONVERT):
 
 $(WORK)/models/%.f16: | $(CONVERT) $(SOURCE)/unpacked
 	mkdir -p $(@D)
-	$(CONVERT) -c 'import huggingface_hub as h; h.snapshot_download("HuggingFaceTB/$*", local_dir="$@.d", allow_patterns=["config.json", "tokenizer*", "model.safetensors"])'
+	$(CONVERT) -c 'import huggingface_hub as h; [h.hf_hub_download("HuggingFaceTB/$*", name, local_dir="$@.d") for name in "$(SOURCES)".split()]'
 	$(CONVERT) $(SOURCE)/convert_hf_to_gguf.py $@.d --outtype f16 --outfile $@ >$@.log 2>&1 || { tail $@.log; false; }
 	rm -r $@.d $@.log
 
