@@ -72,6 +72,7 @@ func (k *sink) awaitRoom(ctx context.Context, order *owner.Request, brought curs
 		return err
 	}
 	order.Queued = true
+	queue.Notify(ctx)
 	defer n.InspectBatched(func(now clock.Time) {
 		g.queue.Leave(k.waiter, !errors.Is(err, ErrOverloaded))
 		k.waiter, g.queued.Waited, g.queued.WaitedFor = nil, g.queued.Waited+1, g.queued.WaitedFor+now-joinedAt

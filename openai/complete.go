@@ -217,7 +217,7 @@ func (s *Server) start(c *completion, r *http.Request, account *account, usedRes
 	if err := s.reserveMemory(c, account); err != nil {
 		return err
 	}
-	if c.generation, err = s.gateway.Generate(r.Context(), c.Request); err != nil {
+	if c.generation, err = s.generate(r, c.Request); err != nil {
 		s.freeMemory(c)
 		return err
 	}

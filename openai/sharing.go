@@ -80,6 +80,9 @@ func (s *sharing) serve(w http.ResponseWriter, r *http.Request, account *account
 	defer conn.Close()
 	_, _ = io.WriteString(socket, mux.Agreement) // a failure ends the session
 	session := s.streams.Serve(socket)
+	if r.Header.Get(mux.HoldHeader) != "" {
+		session.AllowHolds()
+	}
 	defer context.AfterFunc(account.listed, session.Dismiss)()
 	defer context.AfterFunc(s.retired, session.Retire)()
 	defer context.AfterFunc(s.cut, session.Close)()

@@ -34,6 +34,11 @@ type direct struct {
 
 func newDirect(t *testing.T, stepDelay time.Duration, keys ...string) *direct {
 	t.Helper()
+	return newDirectWith(t, baton.GatewayConfig{}, stepDelay, keys...)
+}
+
+func newDirectWith(t *testing.T, config baton.GatewayConfig, stepDelay time.Duration, keys ...string) *direct {
+	t.Helper()
 	t.Parallel()
 	m, err := fake.New(fake.Config{Stages: 1, Work: 1, StateBytes: 32, ActivationBytes: 32, StepDelay: stepDelay})
 	must(t, err)
@@ -42,7 +47,8 @@ func newDirect(t *testing.T, stepDelay time.Duration, keys ...string) *direct {
 	must(t, err)
 	t.Cleanup(stage.Close)
 	d := &direct{billed: map[string]bool{}, used: make(chan *net.TCPConn)}
-	d.gateway, err = baton.StartGateway(t.Context(), baton.GatewayConfig{Node: node, Model: m, Index: baton.AnyFree})
+	config.Node, config.Model, config.Index = node, m, baton.AnyFree
+	d.gateway, err = baton.StartGateway(t.Context(), config)
 	must(t, err)
 	t.Cleanup(d.gateway.Close)
 	await(t, "a gateway", func() bool { return d.gateway.Ready() == nil })

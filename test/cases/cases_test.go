@@ -105,8 +105,10 @@ func TestALastStageCutFromItsGatewayRedoesNoStep(t *testing.T) {
 	}
 }
 
-func TestKnownAQueuedRequestFailsWithItsGateway(t *testing.T) {
-	known.Fails(t, "queued-request-fails-with-its-gateway", play(t, "queued-request-fails-with-its-gateway"))
+func TestARequestThatOnlyWaitedAtALostGatewayIsRefused(t *testing.T) {
+	if err := play(t, "queued-request-fails-with-its-gateway"); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestRefusedChoicesAreNotBilled(t *testing.T) {

@@ -32,6 +32,10 @@ const (
 	// kindClose ends a stream in both directions. It gets no answer, and later frames of the stream are ignored.
 	// For stream 0, which never exists, it asks the other side to open no more.
 	kindClose
+	// kindHold, kindRelease and kindReleased are of hold.go. Only a side that has asked for them gets the first two.
+	kindHold
+	kindRelease
+	kindReleased
 )
 
 const (

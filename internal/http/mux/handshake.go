@@ -12,7 +12,7 @@ import (
 // A session begins as an HTTP request for Path, which is upgraded.
 const (
 	Path = "/v1/baton/streams"
-	// Protocol is the Upgrade header's value. It changes if the frames do.
+	// Protocol is the Upgrade header's value. It changes if a side would get frames that it does not know.
 	Protocol = "baton-streams/1"
 	// AddressHeader is in the pulse of a gateway that takes sessions. It has the address at which the pulse was
 	// asked for. Whoever dialled another has a load balancer between, which must see each request.
@@ -31,7 +31,7 @@ func Upgrade(ctx context.Context, conn net.Conn, base, authorization string) (st
 	if err != nil {
 		return 0, err
 	}
-	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}, "Authorization": {authorization}}
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}, "Authorization": {authorization}, HoldHeader: {"1"}}
 	deadline, _ := ctx.Deadline()
 	_ = conn.SetDeadline(deadline) // a failure shows in the write
 	if err := request.Write(conn); err != nil {

@@ -43,6 +43,7 @@ type Session struct {
 	queue   []byte    // frames for the socket
 	line    []*Stream // those that have data and credit, and wait for room in the queue
 	retired bool
+	holds   bool // see AllowHolds
 	err     error
 
 	packets, early uint32 // at the last call of Arrivals
@@ -219,7 +220,7 @@ func (s *Session) take(f frame, data []byte, behind bool) bool {
 	defer s.mu.Unlock()
 	stream := s.streams[f.stream]
 	switch {
-	case f.kind < kindOpen || f.kind > kindClose || len(s.queue) > maxQueue:
+	case f.kind < kindOpen || f.kind > kindReleased || len(s.queue) > maxQueue:
 		return false
 	case f.kind == kindOpen:
 		return s.accept(f.stream)
@@ -233,8 +234,10 @@ func (s *Session) take(f frame, data []byte, behind bool) bool {
 		stream.credit += f.size
 		stream.writing.Broadcast()
 		return stream.credit <= maxWindow
-	default:
+	case f.kind == kindClose:
 		stream.endByPeer()
+	default:
+		return stream.takeHold(f.kind)
 	}
 	return true
 }

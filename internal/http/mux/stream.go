@@ -27,6 +27,8 @@ type Stream struct {
 	credit  int // what we may still send
 	writing waiter
 
+	held bool // see Hold
+
 	err error // why it has ended
 }
 

@@ -188,7 +188,7 @@ func (s *search) send(ctx context.Context) (*connection, error) {
 		}
 		if kind := classify(err); kind == unanswered || kind == failed { // only a refusal shows that nothing ran
 			s.noteStray(c)
-			s.sent = s.sent || wasSent(err)
+			s.sent = s.sent || c.mayBeBilled(err)
 		}
 		if final := s.note(c.gateway, err); final {
 			return nil, err

@@ -106,8 +106,11 @@ func (s *Stream) keepTicket() {
 	}
 }
 
-// wasSent reports whether a try that got no answer may have reached its gateway.
-func wasSent(err error) bool {
+// mayBeBilled is for a try that got no answer, and is closed. It was not if it never reached its gateway, or still waited for room there.
+func (c *connection) mayBeBilled(err error) bool {
+	if c.shared != nil && c.shared.EndedHeld() {
+		return false
+	}
 	failure, ok := errors.AsType[*net.OpError](err)
 	return (!ok || failure.Op != "dial") && !errors.Is(err, syscall.ECONNREFUSED)
 }
