@@ -274,6 +274,9 @@ func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 	if m.Cause == wire.Diverged {
 		o.takeDivergence(b, m)
 	}
+	if m.Cause == wire.Missing { // it declined its Bind
+		b.notePassedOn(0, 0)
+	}
 	if m.Cause == wire.TakenOver {
 		o.end(g, ErrSuperseded, false, now) // the resume is coming for the other bindings too
 		return

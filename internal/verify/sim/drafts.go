@@ -39,12 +39,14 @@ func (e *engine) Truncate(of model.State, length int) {
 }
 
 // noteDrafts is for a step that has been computed. Apart from any record, it notices a draft that was right and is thrown away.
+// Only a stage that has since become a guest must do that, for it may deliver nothing of its old epoch.
 func (s *state) noteDrafts(step *model.Step) {
-	w := s.engine.process.world
-	if len(s.truncated) > 0 && s.truncatedAt == step.Position && s.truncated[0] == s.words[step.Position] {
+	w, guest := s.engine.process.world, s.engine.process.guest
+	leftEpoch := guest != nil && guest != s.draftedAs
+	if !leftEpoch && len(s.truncated) > 0 && s.truncatedAt == step.Position && s.truncated[0] == s.words[step.Position] {
 		w.problem("%v ran a right draft again, at position %d", s.engine.process, step.Position)
 	}
-	s.truncated, s.firstDraft = nil, len(s.words)-step.Drafts
+	s.truncated, s.firstDraft, s.draftedAs = nil, len(s.words)-step.Drafts, guest
 }
 
 func (w *world) keptDrafts() (count int) {

@@ -95,3 +95,28 @@ func TestAFaultInMidPassRunsNoAcceptedDraftTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamsWithDraftsGoOnWhenTheirStagesBecomeGuests(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := withJuries(t, seed, 3, replicas(1), drafting(16))
+		host := s.gateway()
+		for range 3 {
+			c := s.newClient(s.upTo(time.Second), 20, 400)
+			c.via, c.request.Resumable = host, false
+		}
+		s.runFor(1500 * time.Millisecond)
+		_, heal := s.splitWithOneGateway(host)
+		s.awaitClients()
+		heal()
+		s.verdict()
+		s.expect(countFailed(s.clients)+s.stepsAgain() == 0, "seed %d: a stream has failed, or a step ran again", seed)
+	}
+}
+
+func TestAMachineThatOnlyDeclinedAResumeFailsNoneByItsConviction(t *testing.T) {
+	t.Parallel()
+	if r := runWithDrafts(40337, tracer()); !r.OK() {
+		t.Error(&r)
+	}
+}

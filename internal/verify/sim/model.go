@@ -71,6 +71,7 @@ type state struct {
 	// Its positions from firstDraft on are drafts. The words that it last lost began at truncatedAt.
 	firstDraft, truncatedAt int
 	truncated               []uint32
+	draftedAs               *lease // the guest's name that its process had then, or nil
 }
 
 func mix(a, b uint32) uint32 { return uint32((uint64(a)<<32|uint64(b)+1)*0x9e3779b97f4a7c15>>29) ^ a }
