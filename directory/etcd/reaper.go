@@ -5,10 +5,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"golang.org/x/sync/errgroup"
 
 	"fernhollow.example/baton/directory/etcd/internal/relay"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
@@ -27,6 +29,8 @@ const (
 	suspectAfter = 2
 	// maxReaped is the most names that one transaction removes. etcd allows 128 operations.
 	maxReaped = 100
+	// maxReaping of those are under way at once. Each takes two rounds of Raft, which are slow just when a whole fleet has ended.
+	maxReaping = 8
 )
 
 var errRelieved = errors.New("another reaper has taken over")
@@ -136,15 +140,8 @@ func (r *reaper) untilNextPulse(now time.Duration) time.Duration {
 	return wait
 }
 
-// ask runs a transaction. If that ran into an outage, the reaper forgets what it has counted.
-func (r *reaper) ask(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	sent := clock.Now()
-	reply, err := r.dir.write(ctx, r.era, request)
-	if wasOutage(sent) {
-		r.pulses, r.suspects = nil, nil
-	}
-	return reply, err
-}
+// forget drops what the reaper has counted, after a write has run into an outage.
+func (r *reaper) forget() { r.pulses, r.suspects = nil, nil }
 
 // pulse writes to the store, finds the heartbeats that have not been written lately, and returns
 // the time on the stopwatch.
@@ -155,7 +152,10 @@ func (r *reaper) pulse(ctx context.Context, request *pb.TxnRequest) (time.Durati
 		request.Success = append(request.Success, txn.GetOlder(r.dir.keys.closed(), before), txn.GetOlder(r.dir.keys.beats(""), before))
 	}
 	sent := clock.Now()
-	reply, err := r.ask(ctx, request)
+	reply, err := r.dir.write(ctx, r.era, request)
+	if wasOutage(sent) {
+		r.forget()
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -198,22 +198,36 @@ func (r *reaper) reapDue(ctx context.Context, now time.Duration) error {
 			delete(r.suspects, key)
 		}
 	}
+	var batches errgroup.Group
+	var outage atomic.Bool
+	batches.SetLimit(maxReaping)
 	for batch := range slices.Chunk(due, maxReaped) {
-		ends, err := r.dir.endsOf(ctx, batch)
-		if err != nil {
-			return err
-		}
-		reply, err := r.ask(ctx, ends)
-		if err != nil {
-			return err
-		}
-		for i, beat := range batch {
-			if reply.Responses[i].GetResponseTxn().Succeeded {
-				r.dir.log.Info("a lease ran out", "name", r.dir.keys.nameOfBeat(string(beat.Key)))
-			}
+		batches.Go(func() error { return r.reap(ctx, batch, &outage) })
+	}
+	err := batches.Wait()
+	if outage.Load() {
+		r.forget()
+	}
+	return err
+}
+
+// reap may run beside other calls of itself, so it only reports an outage.
+func (r *reaper) reap(ctx context.Context, beats []*mvccpb.KeyValue, outage *atomic.Bool) error {
+	ends, err := r.dir.endsOf(ctx, beats)
+	if err != nil {
+		return err
+	}
+	sent := clock.Now()
+	reply, err := r.dir.write(ctx, r.era, ends)
+	if wasOutage(sent) {
+		outage.Store(true)
+	}
+	for i, end := range reply.GetResponses() {
+		if end.GetResponseTxn().GetSucceeded() {
+			r.dir.log.Info("a lease ran out", "name", r.dir.keys.nameOfBeat(string(beats[i].Key)))
 		}
 	}
-	return nil
+	return err
 }
 
 // endsOf returns a transaction that frees the name of each heartbeat that is still unchanged, or marks it if it has a jury.
