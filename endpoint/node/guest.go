@@ -15,20 +15,25 @@ import (
 // This file has a node serve under a guest's name while its own is reserved for a holder that may only be cut off.
 
 const (
-	// verdictTime lets jurors that are there free the name.
-	verdictTime = 200 * time.Millisecond
+	// Jurors that are there get verdictTime to free the name, and the time of verdictCalls calls of the directory, up to
+	// maxVerdictTime. A whole fleet that took guests' names because the directory is slow would double its work.
+	verdictTime, verdictCalls, maxVerdictTime = 200 * time.Millisecond, 8, 2 * time.Second
 	// maxGuestWait is the longest time between a guest's claims. A whole fleet may be making them for hours.
 	maxGuestWait = 10 * time.Second
 )
 
 func (n *Node) claimOrVisit(ctx context.Context, v *vigil, leaves func(present string) bool) error {
-	name := v.name
+	name, began := v.name, clock.Now()
 	err := n.tryClaim(ctx, name, leaves)
 	if !n.config.Reclaim || n.Epoch() != (directory.Epoch{}) {
 		return err
 	}
-	for end := clock.Now() + verdictTime; guestName(err) != "" && clock.Now() < end && v.await(end-clock.Now(), claimEvery); {
+	refusedAt, slowest := clock.Now(), clock.Now()-began
+	left := func() time.Duration { return refusedAt + min(verdictTime+verdictCalls*slowest, maxVerdictTime) - clock.Now() }
+	for guestName(err) != "" && left() > 0 && v.await(left(), claimEvery) {
+		began = clock.Now()
 		err = n.tryClaim(ctx, name, leaves)
+		slowest = max(slowest, clock.Now()-began)
 	}
 	for guestName(err) != "" { // an earlier guest's name may be reserved in its turn
 		guest := guestName(err)
