@@ -35,6 +35,8 @@ type dealing struct {
 	gatheredAt, gatherBy clock.Time
 	// The members of the first view came at viewedAt. Bursts of later stages last until the other two: see noteStage.
 	viewedAt, growsUntil, startsUntil clock.Time
+	// firstSeen has the stages of the first view that have had no new process since.
+	firstSeen map[*member]struct{}
 }
 
 // count adds a member to the fleet, or with -1 takes it away.
@@ -52,14 +54,21 @@ func (l *Layout) count(m *member, sign int, now clock.Time) {
 
 // noteStage counts a stage's new process as part of a burst for so long that a burst lasts only while stages come fast
 // enough to make the whole fleet, or two cells, within maxUnsettled. So those that trickle in are used at once.
-func (l *Layout) noteStage(hasNewName bool, now clock.Time) {
+// A burst of restarts ends with the last stage that was known, and needs no pause.
+func (l *Layout) noteStage(m *member, now clock.Time) {
 	if now <= l.viewedAt || now <= l.viewedAt+atOnce && len(l.members) < l.size.Stages {
+		l.firstSeen[m] = struct{}{}
+		return
+	}
+	_, restarts := l.firstSeen[m]
+	if delete(l.firstSeen, m); restarts && len(l.firstSeen) == 0 {
+		l.startsUntil = l.growsUntil
 		return
 	}
 	extend := func(until clock.Time) clock.Time {
 		return min(max(until, now)+maxUnsettled/time.Duration(max(2*l.size.Stages, len(l.members))), now+growthPause)
 	}
-	if l.startsUntil = extend(l.startsUntil); hasNewName {
+	if l.startsUntil = extend(l.startsUntil); m.processes == 1 {
 		l.growsUntil = extend(l.growsUntil)
 	}
 }

@@ -83,7 +83,7 @@ type Layout struct {
 // NewLayout returns the layout of an empty fleet, for a pipeline of so many stages.
 func NewLayout(size Size, stages int) *Layout {
 	l := &Layout{
-		size: size, stages: stages, dealing: dealing{gatheredAt: clock.Never},
+		size: size, stages: stages, dealing: dealing{gatheredAt: clock.Never, firstSeen: map[*member]struct{}{}},
 		members: map[string]*member{}, listed: map[string]*Process{}, byMark: map[mark]*Process{},
 		byInstance: map[uint64][]*Process{}, byRole: map[int]int{}, onHost: map[string]int{},
 	}
@@ -166,7 +166,7 @@ func (l *Layout) Put(record directory.Record, info roster.Info, now clock.Time) 
 		l.noteGateway(now)
 	} else {
 		l.onHost[info.Host]++
-		l.noteStage(p.member.processes == 1, now)
+		l.noteStage(p.member, now)
 	}
 }
 
@@ -223,6 +223,7 @@ func (l *Layout) Update(now clock.Time) (changed bool) {
 			l.count(p.member, -1, now)
 			p.member.cell = 0 // a stage that is known by its word may outlast it, and its cell
 			delete(l.members, p.member.name)
+			delete(l.firstSeen, p.member)
 			delete(l.previous.stages[l.previous.cellOf(p.member)], p.member)
 		}
 	}

@@ -291,3 +291,22 @@ func TestADamagedDealIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartOfEverythingEndsWithItsLastStage(t *testing.T) {
+	f, w := newFleet(100, 25, 6, packed), newWatcher(nil)
+	w.now = time.Second
+	for name, info := range f {
+		w.put(name, info)
+	}
+	w.now += 5 * time.Second
+	for i := range 100 * stages {
+		if i > 0 && !w.Starting(w.now) {
+			t.Fatalf("the restart has ended with %d stages", i)
+		}
+		name := roster.StageName("m", i/stages, i%stages)
+		w.put(name, f[name])
+	}
+	if w.Starting(w.now) {
+		t.Error("the restart lasts, though every stage is back")
+	}
+}
