@@ -24,6 +24,8 @@ type Permit struct {
 	CopyLag int
 	// Refusing says that the owner is refusing requests for load.
 	Refusing bool
+	// Reach is as in roster.Scope. The holder passes it on to resumes, in [Answer].
+	Reach int
 	// Poll asks for a Report now.
 	Poll bool
 }
@@ -35,6 +37,7 @@ func (m *Permit) fields(c *codec.Codec) {
 	c.Duration(&m.ReportEvery)
 	c.Count(&m.CopyLag)
 	c.Bool(&m.Refusing)
+	c.Count(&m.Reach)
 	c.Bool(&m.Poll)
 }
 

@@ -228,6 +228,8 @@ type Answer struct {
 	// Transcribed means that the holder has a [Transcript] of the completion.
 	Transcribed bool
 	Stateless   bool // as in [Reused]
+	// Reach is the farthest of which the completion's earlier owners have told this holder. See [Permit].
+	Reach int
 }
 
 func (m *Answer) fields(c *codec.Codec) {
@@ -236,6 +238,7 @@ func (m *Answer) fields(c *codec.Codec) {
 	c.Count(&m.Length)
 	c.Uint64(&m.Rank)
 	c.Flags(&m.Superseded, &m.Transcribed, &m.Stateless)
+	c.Count(&m.Reach)
 }
 
 // Advanced says how far a binding has got in a long prompt or rebuild. It comes every AdvancedEvery, and

@@ -156,7 +156,10 @@ func (o *Owner) grant(p *Peer, now clock.Time) {
 }
 
 func (o *Owner) sendPermit(p *Peer, terms Terms, until clock.Time, poll bool, now clock.Time) {
-	o.send(p, &wire.Permit{Term: p.permit.term, Until: until, ReportEvery: terms.ReportEvery, CopyLag: terms.CopyLag, Refusing: terms.Refusing, Poll: poll}, now)
+	o.send(p, &wire.Permit{
+		Term: p.permit.term, Until: until, ReportEvery: terms.ReportEvery, CopyLag: terms.CopyLag, Refusing: terms.Refusing,
+		Reach: o.scope.Reach, Poll: poll,
+	}, now)
 }
 
 // startRunning counts a current binding. The first brings a permit, which saves it a round trip.

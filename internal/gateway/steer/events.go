@@ -25,8 +25,10 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 	l := listingOf(p)
 	switch m := message.(type) {
 	case *wire.Report:
-		before := l.Verdict
-		s.health.Heard(&l.Holder, m, now)
+		before, first := l.Verdict, l.HeardAt == 0
+		if s.health.Heard(&l.Holder, m, now); first {
+			s.announceScope(now) // before it gets any work
+		}
 		l.noteCall(m.Running, now)
 		s.fleet.Heard(&l.Holder)
 		s.fleet.ShareCost(&l.Holder)

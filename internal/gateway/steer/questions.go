@@ -132,7 +132,7 @@ func (q *stageQuestions) skipOthers(l *listing) {
 func (s *Gateway) stayedAtHome(where owner.Whereabouts) bool {
 	c := &s.scope
 	last := c.Owner(where.Series(), where.Scope)
-	if last == nil || !c.isSelf(last) && (last.Cell() != c.home() || last.Info.Deal != c.Deal() || last.Info.Reach > 0) {
+	if last == nil || !c.isSelf(last) && (last.Cell() != c.home() || last.Info.Deal != c.Deal() || reachOf(last, where) > 0) {
 		return false
 	}
 	return !slices.ContainsFunc(where.Holders, func(bits uint32) bool {

@@ -260,7 +260,7 @@ func (s *Gateway) tendScope(now clock.Time) {
 		s.listWanted(now)
 		s.settleView(now)
 	}
-	s.announceScope()
+	s.announceScope(now)
 }
 
 func (s *Gateway) markForeign(now clock.Time) {
@@ -276,12 +276,12 @@ func (s *Gateway) markForeign(now clock.Time) {
 	for _, l := range s.view.listed {
 		l.Unlisted = c.StagesOn(l.Host) - onHost[l.Host]
 	}
-	s.announceScope()
+	s.announceScope(now)
 }
 
 // announceScope tells the gateway's streams where they may be moved. Borrowed holders count once they have answered, so
 // that a gateway whose view has only dead ones does not send its streams' resumes all over the fleet.
-func (s *Gateway) announceScope() {
+func (s *Gateway) announceScope(now clock.Time) {
 	c, scope := &s.scope, roster.Scope{Cell: s.Cell(), Deal: s.Deal()}
 	if slices.Max(c.borrowed) > 0 {
 		for _, l := range s.view.listed {
@@ -291,7 +291,7 @@ func (s *Gateway) announceScope() {
 		}
 	}
 	if c.self != nil {
-		s.SetScope(scope)
+		s.SetScope(scope, now)
 	}
 }
 

@@ -204,4 +204,7 @@ func (s *Gateway) takeAnswer(p *owner.Peer, m *wire.Answer, now clock.Time) {
 		}
 		pending.answers = append(pending.answers, located{*m, p})
 	}
+	if pending.scout == nil && !pending.generation.Ended() {
+		s.followReach(pending, m.Reach, now)
+	}
 }

@@ -40,10 +40,7 @@ func (s *Gateway) groundOf(where owner.Whereabouts, now clock.Time) (g ground) {
 		}
 	}
 	last := c.Owner(where.Series(), where.Scope)
-	reach := where.Scope.Reach
-	if last != nil {
-		reach = max(reach, last.Info.Reach)
-	}
+	reach := reachOf(last, where)
 	for _, bits := range where.Holders {
 		switch p := c.Marked(roster.Stage, bits); {
 		case p == nil:
@@ -57,6 +54,27 @@ func (s *Gateway) groundOf(where owner.Whereabouts, now clock.Time) (g ground) {
 		add((last.Cell() + distance) % c.Count())
 	}
 	return g
+}
+
+// reachOf goes by a resume's cursor, and by the record of its last owner, which may be nil.
+func reachOf(last *cells.Process, where owner.Whereabouts) int {
+	if last == nil {
+		return where.Scope.Reach
+	}
+	return max(where.Scope.Reach, last.Info.Reach)
+}
+
+// followReach has a search ask again if a holder knows that the last owner borrowed more than its cursor and record say.
+func (s *Gateway) followReach(pending *search, reach int, now clock.Time) {
+	g := pending.generation
+	if reach == 0 || reach <= reachOf(s.scope.Owner(g.Earlier().Series(), g.Earlier().Scope), g.Earlier()) {
+		return
+	}
+	g.NoteReach(reach)
+	s.visitCells(s.groundOf(g.Earlier(), now).cells, now)
+	pending.atHome = false
+	pending.withdraw()
+	s.noteChange(g)
 }
 
 func (g ground) has(l *listing) bool {

@@ -50,6 +50,7 @@ type binding struct {
 
 	index   int         // in Holder.bindings
 	copyDue int         // see wire.TopUp
+	reach   int         // see wire.Answer
 	makers  wire.Makers // the other holders that its state has come from
 	indexed wire.Key    // in cache.running
 	prefill prefill

@@ -49,7 +49,7 @@ func (h *Holder) disown(b *binding, now clock.Time) {
 	if i := slices.Index(b.owner.parked, b); i >= 0 { // another owner may take it over
 		b.owner.parked, b.turn = slices.Delete(b.owner.parked, i, i+1), turnIdle
 	}
-	b.owner = nil
+	b.reach, b.owner = max(b.reach, b.owner.reach), nil
 }
 
 func (h *Holder) drop(b *binding, now clock.Time) {

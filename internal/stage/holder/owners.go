@@ -17,7 +17,7 @@ type owner struct {
 	parked               []*binding // waiting for a permit
 	reportEvery          time.Duration
 	reportAt, reportedAt clock.Time
-	copyLag              int
+	copyLag, reach       int // see wire.Permit
 	bindings, live       int
 	boundAt              clock.Time // when bindings last rose from zero
 	// unleased is for how long it has shown no lease while this holder ran, and had one.
@@ -72,7 +72,7 @@ func (h *Holder) permit(o *owner, m *wire.Permit, now clock.Time) {
 	if o.link.KnowsOfLoss() { // see LeaveEpoch
 		o.extend(m.Until)
 	}
-	o.reportEvery, o.copyLag = max(m.ReportEvery, minReportEvery), m.CopyLag
+	o.reportEvery, o.copyLag, o.reach = max(m.ReportEvery, minReportEvery), m.CopyLag, m.Reach
 	h.reports.latestEvery = o.reportEvery
 	if m.Refusing {
 		h.scheduler.Overloaded(now)

@@ -98,7 +98,7 @@ func (b *binding) continues(generation uint64) bool {
 func (h *Holder) locate(o *owner, m *wire.Locate, now clock.Time) {
 	reply := wire.Located{Number: m.Number}
 	for _, q := range m.Questions {
-		if a := h.answer(o, &q, now); a.Length > 0 || a.Transcribed || a.Superseded || a.Rank != q.Rank {
+		if a := h.answer(o, &q, now); a.Length > 0 || a.Reach > 0 || a.Transcribed || a.Superseded || a.Rank != q.Rank {
 			reply.Answers = append(reply.Answers, a)
 		}
 	}
@@ -141,6 +141,9 @@ func (h *Holder) answer(o *owner, m *wire.Question, now clock.Time) wire.Answer 
 		if b.ended.finished = false; b.life.remnant() {
 			b.workSince = now
 		}
+	}
+	for _, b := range h.resumes.bindings[m.Tag] {
+		answer.Reach = max(answer.Reach, b.reach)
 	}
 	return answer
 }

@@ -72,6 +72,14 @@ func TestAResumeFindsItsLastGatewaysFirstMoveToAnotherCell(t *testing.T) {
 	s.moveUnseen(s.streamingVia(old, 3000), colleague, ofStage1(s.stagesOf(1)))
 }
 
+// Neither the cursor nor the record tells, but the stream's other holders do.
+func TestAResumeFindsAMoveToAnotherCellThatItsLastGatewayNeverPublished(t *testing.T) {
+	s := newCells(t)
+	old, colleague := s.gatewaysOf(1)[0], s.gatewaysOf(1)[1]
+	s.directory.ignoresScopeOf = old
+	s.moveUnseen(s.streamingVia(old, 3000), colleague, ofStage1(s.stagesOf(1)))
+}
+
 func TestAResumeFromAGatewayThatNeverPublishedItsCellListsNoOther(t *testing.T) {
 	s := eightCells(t)
 	for i := range 16 {

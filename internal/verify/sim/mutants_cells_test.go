@@ -50,7 +50,11 @@ var cellsMutants = []policyMutant{
 		{"gateway/steer/scope.go", "if slices.Max(c.borrowed) > 0 {", "if false {"},
 	}},
 	{"a record says what is borrowed", "TestAResumeFindsItsLastGatewaysFirstMoveToAnotherCell", []patch{
-		{"gateway/steer/visits.go", "reach = max(reach, last.Info.Reach)", ""},
+		{"gateway/steer/visits.go", "return max(where.Scope.Reach, last.Info.Reach)", "return where.Scope.Reach"},
+		{"gateway/steer/search.go", "s.followReach(pending, m.Reach, now)", ""},
+	}},
+	{"holders say what was borrowed", "TestAResumeFindsAMoveToAnotherCellThatItsLastGatewayNeverPublished", []patch{
+		{"gateway/steer/search.go", "s.followReach(pending, m.Reach, now)", ""},
 	}},
 	{"a cursor stands in for a record", "TestAResumeFromAGatewayThatNeverPublishedItsCellListsNoOther", []patch{
 		{"gateway/cells/layout.go", "p.Info.Scope = inCursor", ""},
