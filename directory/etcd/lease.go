@@ -157,7 +157,12 @@ func (l *lease) renew(ctx context.Context, load int) (clock.Time, error) {
 	got, err := ask(ctx, pool, l.pace(), func(ctx context.Context, member *endpoint) (answer, error) {
 		sent := clock.Now()
 		if pool.embedded.Load() {
+			runs := sent < l.Account().Until()
 			reply, err := l.relays[member.index].Renew(renewal)
+			// This counts even if another member has answered an earlier try. Or else a lease would have to outlast two slow answers.
+			if err == nil && reply.Held && reply.Revision >= floor && runs {
+				l.Extend(sent)
+			}
 			return answer{reply, member, sent}, err
 		}
 		reply, err := pool.txnAt(ctx, member, renewal.Txn())

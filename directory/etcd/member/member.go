@@ -124,7 +124,7 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 		}
 	}()
 
-	if m.gate, err = newGate(); err != nil {
+	if m.gate, err = newGate(m.relay.Late); err != nil {
 		return nil, err
 	}
 	opened = append(opened, m.gate.close)

@@ -7,11 +7,15 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
+	"fernhollow.example/baton/directory/internal/tenure"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 const (
@@ -24,9 +28,10 @@ const (
 	maxCommits = 4
 	// maxQueued bounds the renewals that wait for a batch. Beyond it, connections are not read.
 	maxQueued = 16 * maxBatch
-	// commitTimeout is how long after its arrival a renewal is given up, so that its holder sends
-	// a fresher one.
-	commitTimeout = time.Second
+	// A renewal is late once the next is due. After commitTimeout the default lease has ended, so the renewal is given up,
+	// and its holder sends a fresher one.
+	lateAfter     = tenure.MaxInterval
+	commitTimeout = directory.DefaultLease - tenure.MaxInterval
 	// idleTimeout drops the connection of a holder that has gone silent or to another member.
 	idleTimeout = time.Minute
 )
@@ -36,8 +41,9 @@ type Commit func(ctx context.Context, request *pb.TxnRequest) (_ *pb.TxnResponse
 
 // Server is a member's relay.
 type Server struct {
-	commit Commit
-	queue  chan waiting
+	commit    Commit
+	queue     chan waiting
+	lateUntil atomic.Int64 // a clock.Time
 }
 
 // waiting is a renewal whose holder waits for the reply.
@@ -67,6 +73,19 @@ func (h *holder) mayAnswerIn(revival uint64) bool {
 // NewServer returns a relay that does nothing until Run.
 func NewServer(commit Commit) *Server {
 	return &Server{commit: commit, queue: make(chan waiting, maxQueued)}
+}
+
+// Late reports whether a renewal has just been late, and no batch has been in time since.
+func (s *Server) Late() bool { return clock.Now() < clock.Time(s.lateUntil.Load()) }
+
+// timeBatch returns what to call once a batch has its outcome.
+func (s *Server) timeBatch(arrived time.Time) (done func()) {
+	overdue := time.AfterFunc(lateAfter-time.Since(arrived), func() { s.lateUntil.Store(int64(clock.Now() + commitTimeout)) })
+	return func() {
+		if time.Since(arrived) < lateAfter && overdue.Stop() {
+			s.lateUntil.Store(0)
+		}
+	}
 }
 
 // Serve reads one holder's renewals until it hangs up, sends nonsense, or ctx ends.
@@ -134,7 +153,9 @@ func (s *Server) settle(ctx context.Context, batch []waiting) {
 	for i, one := range batch {
 		renewals[i] = txn.Nest(one.Txn())
 	}
+	done := s.timeBatch(batch[0].arrived)
 	outcome, revival, err := s.commit(ctx, txn.If().Then(renewals...))
+	done()
 	deadline := time.Now().Add(commitTimeout)
 	for i, one := range batch {
 		if err == nil && !one.conn.mayAnswerIn(revival) {
