@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"slices"
 	"sync"
-	"time"
 
 	"fernhollow.example/baton/directory/etcd/internal/dial"
 	"fernhollow.example/baton/directory/etcd/internal/relay"
@@ -20,9 +19,7 @@ const maxCalls, maxBatches = 3, 2
 // Go has no priorities, so a thousand handshakes or listings would each take a turn before every
 // step of Raft. The gate lets them start one at a time, and only when a thread has nothing else to
 // do. Renewals do not pass it. What waits costs no CPU, and leaves its line when its client gives up.
-//
-// A member with a CPU quota, or on a starved host, is also idle while it waits for Raft, and would then spend the time
-// that its next renewals need. So while those are late, only one piece of work starts for each batch of them.
+// If renewals are late all the same, a [brake] spaces the work out.
 type gate struct {
 	// Each kind of work has a line, so that a crowd of one kind holds up no other.
 	handshakes, glances, calls, claims line
@@ -31,8 +28,7 @@ type gate struct {
 	// Handshakes with no pass, of gRPC and of the rest.
 	strangeHandshakes, strangeRenewals line
 
-	renewalsAreLate func() bool
-	trickle         sync.Mutex
+	brake brake
 
 	mu    sync.Mutex
 	alarm *clock.Alarm
@@ -43,12 +39,12 @@ type line chan struct{}
 
 func (l line) leave() { <-l }
 
-func newGate(renewalsAreLate func() bool) (*gate, error) {
+func newGate() (*gate, error) {
 	alarm, err := clock.NewAlarm()
 	return &gate{
 		handshakes: make(line, 1), strangeHandshakes: make(line, 1), strangeRenewals: make(line, 1),
 		glances: make(line, 1), calls: make(line, maxCalls), claims: make(line, maxBatches),
-		observerHandshakes: make(line, 1), observerCalls: make(line, 1), alarm: alarm, renewalsAreLate: renewalsAreLate,
+		observerHandshakes: make(line, 1), observerCalls: make(line, 1), alarm: alarm,
 	}, err
 }
 
@@ -67,20 +63,12 @@ func (g *gate) enter(ctx context.Context, l line) error {
 		return ctx.Err()
 	}
 	if l != g.observerHandshakes && l != g.observerCalls {
-		g.makeWayForRenewals()
+		g.brake.await()
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.alarm.Yield()
 	return nil
-}
-
-func (g *gate) makeWayForRenewals() {
-	g.trickle.Lock()
-	defer g.trickle.Unlock()
-	if g.renewalsAreLate() {
-		time.Sleep(relay.BatchInterval)
-	}
 }
 
 // beforeHandshake holds up every handshake but an urgent one of a client that is known by its pass.

@@ -15,7 +15,7 @@ func TestOnlyAHolderWithThePassSkipsTheGate(t *testing.T) {
 	t.Parallel()
 	ours, theirs := key.Generate().TLS(), key.Generate().TLS()
 	theirs.VerifyConnection = nil
-	gate, err := newGate(func() bool { return false })
+	gate, err := newGate()
 	if err != nil {
 		t.Fatal(err)
 	}

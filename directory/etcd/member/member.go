@@ -42,6 +42,7 @@ import (
 
 	"fernhollow.example/baton/directory/etcd/internal/dial"
 	"fernhollow.example/baton/directory/etcd/internal/relay"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/sys/spool"
 )
 
@@ -106,7 +107,6 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 	}
 	log, flushLog := spool.Logger(cmp.Or(cfg.Logger, slog.Default())) // a log that blocks must not stop Raft
 	m := &Member{cfg: cfg, log: log, flushLog: flushLog, started: time.Now(), peers: newPeerClient(cfg.TLS), done: make(chan struct{})}
-	m.relay = relay.NewServer(m.commit)
 	m.condition.note(errors.New("it is starting"))
 	bypassProxy(cfg, m.log)
 	var opened []func() error
@@ -124,10 +124,11 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 		}
 	}()
 
-	if m.gate, err = newGate(m.relay.Late); err != nil {
+	if m.gate, err = newGate(); err != nil {
 		return nil, err
 	}
 	opened = append(opened, m.gate.close)
+	m.relay = relay.NewServer(m.commit, func() { m.gate.brake.press(clock.Now()) })
 	clientLimit, peerLimit := portLimits()
 	clientListener, err := new(net.ListenConfig).Listen(ctx, "tcp", cfg.ClientAddress)
 	if err != nil {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,7 +14,6 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/directory/internal/tenure"
-	"fernhollow.example/baton/internal/sys/clock"
 )
 
 const (
@@ -41,9 +39,9 @@ type Commit func(ctx context.Context, request *pb.TxnRequest) (_ *pb.TxnResponse
 
 // Server is a member's relay.
 type Server struct {
-	commit    Commit
-	queue     chan waiting
-	lateUntil atomic.Int64 // a clock.Time
+	commit Commit
+	late   func()
+	queue  chan waiting
 }
 
 // waiting is a renewal whose holder waits for the reply.
@@ -70,22 +68,9 @@ func (h *holder) mayAnswerIn(revival uint64) bool {
 	return h.revival == revival
 }
 
-// NewServer returns a relay that does nothing until Run.
-func NewServer(commit Commit) *Server {
-	return &Server{commit: commit, queue: make(chan waiting, maxQueued)}
-}
-
-// Late reports whether a renewal has just been late, and no batch has been in time since.
-func (s *Server) Late() bool { return clock.Now() < clock.Time(s.lateUntil.Load()) }
-
-// timeBatch returns what to call once a batch has its outcome.
-func (s *Server) timeBatch(arrived time.Time) (done func()) {
-	overdue := time.AfterFunc(lateAfter-time.Since(arrived), func() { s.lateUntil.Store(int64(clock.Now() + commitTimeout)) })
-	return func() {
-		if time.Since(arrived) < lateAfter && overdue.Stop() {
-			s.lateUntil.Store(0)
-		}
-	}
+// NewServer returns a relay that does nothing until Run. It calls late for each batch that becomes so.
+func NewServer(commit Commit, late func()) *Server {
+	return &Server{commit: commit, late: late, queue: make(chan waiting, maxQueued)}
 }
 
 // Serve reads one holder's renewals until it hangs up, sends nonsense, or ctx ends.
@@ -153,9 +138,9 @@ func (s *Server) settle(ctx context.Context, batch []waiting) {
 	for i, one := range batch {
 		renewals[i] = txn.Nest(one.Txn())
 	}
-	done := s.timeBatch(batch[0].arrived)
+	overdue := time.AfterFunc(lateAfter-time.Since(batch[0].arrived), s.late)
 	outcome, revival, err := s.commit(ctx, txn.If().Then(renewals...))
-	done()
+	overdue.Stop()
 	deadline := time.Now().Add(commitTimeout)
 	for i, one := range batch {
 		if err == nil && !one.conn.mayAnswerIn(revival) {
