@@ -36,7 +36,7 @@ func (p *previous) cellOf(m *member) int {
 func (l *Layout) FormerStages(gateway *Process, since clock.Time) (stages []*Process, known bool) {
 	p, cell := &l.previous, max(gateway.Info.Cell-1, 0)
 	switch {
-	case gateway.Info.Deal == l.deal.ID && (p.endedAt <= max(since, 0) || gateway.member.role != gatewayRole):
+	case gateway.Info.Deal == l.deal.ID && (gateway.Info.FirstDeal || p.endedAt <= max(since, 0) || gateway.member.role != gatewayRole):
 		return nil, true
 	case gateway.Info.Deal == l.deal.ID:
 		cell = p.cellOf(gateway.member)

@@ -62,7 +62,7 @@ func TestACursorKeepsItsScopeApartFromItsMakers(t *testing.T) {
 	g.Stages = 2
 	scope := roster.Scope{Cell: 1 << 14, Deal: 0xffffffff, Reach: 1<<14 - 1}
 	for _, where := range []owner.Whereabouts{
-		{Scope: scope}, {Holders: []uint32{1, 3, 0, 7}, Scope: roster.Scope{Cell: 1, Deal: 3}, Makers: wire.Makers{5}, Build: 9},
+		{Scope: scope}, {Holders: []uint32{1, 3, 0, 7}, Scope: roster.Scope{Cell: 1, Deal: 3, FirstDeal: true}, Makers: wire.Makers{5}, Build: 9},
 	} {
 		request := Request{Prompt: []model.Token{1}, MaxTokens: 9, Resumable: true}
 		place, _, _ := g.Start(&request)

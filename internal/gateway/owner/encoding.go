@@ -40,9 +40,7 @@ func (w *Whereabouts) Fields(c *codec.Codec) {
 	codec.List(c, &w.Holders, (*codec.Codec).Uint32)
 	c.Uint32(&w.Build)
 	codec.List(c, (*[]uint32)(&w.Makers), (*codec.Codec).Uint32)
-	c.Count(&w.Scope.Cell)
-	c.Uint32(&w.Scope.Deal)
-	c.Count(&w.Scope.Reach)
+	w.Scope.Fields(c)
 }
 
 // seriesShift leaves the random bits of an id that counting all but never reaches.

@@ -104,6 +104,7 @@ func (r *Relay) hearBack(b *back, number uint64, m message, now clock.Time) erro
 	if len(b.owed) == 0 {
 		return codec.ErrMalformed
 	}
+	b.trail.Scope = bid.scope
 	if b.delay, b.answeredAt, b.owed = now-b.owed[0], now, b.owed[1:]; len(b.owed) == 0 {
 		b.link.Release()
 	}

@@ -68,6 +68,7 @@ func (r *Relay) hearFront(s *link.Session, number uint64, m message, now clock.T
 		if number != 0 && !r.draining {
 			bid = r.cell.Bid(m.request, m.hints, now)
 		}
+		bid.scope = r.cell.Scope()
 		r.coder.send(s, number, &bid)
 	case *find:
 		r.findFor(s, number, m, now)

@@ -6,6 +6,7 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
@@ -84,6 +85,9 @@ type Bid struct {
 	Suspect bool
 	// Spare means that the cell has room for others' work.
 	Spare bool
+
+	// scope is the bidder's. A try that it then loses has no cursor yet, and its record may be late.
+	scope roster.Scope
 }
 
 type accepted struct{}
@@ -163,6 +167,7 @@ func (*accepted) fields(*codec.Codec) {}
 func (m *Bid) fields(c *codec.Codec) {
 	c.Count(&m.Cached)
 	c.Flags(&m.Common, &m.Suspect, &m.Spare)
+	m.scope.Fields(c)
 }
 
 func (m *routed) fields(c *codec.Codec) {

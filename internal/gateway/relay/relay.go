@@ -21,6 +21,7 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/budget"
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -48,8 +49,9 @@ type Cell interface {
 	Trail(contact link.Peer) owner.Whereabouts
 	// Stages is the model's.
 	Stages() int
-	// Series is as in package owner.
+	// Series and Scope are as in package owner.
 	Series() uint32
+	Scope() roster.Scope
 	// Lateness is how long a healthy process's answer may now wait, for this gateway or for a core.
 	Lateness() time.Duration
 	// CutOff reports whether the gateway refuses all work, since it does not reach the cluster.

@@ -43,6 +43,7 @@ func (s *Gateway) DealAlone(now clock.Time) {
 
 // SetDeal has the gateway go by a deal, such as one that an earlier gateway saved.
 func (s *Gateway) SetDeal(deal cells.Deal, now clock.Time) {
+	s.scope.redealt = s.scope.redealt || s.admission.accepted > 0 && deal.ID != s.Deal()
 	s.scope.SetDeal(deal, now)
 	s.Apply(nil, now)
 }

@@ -36,7 +36,9 @@ type scope struct {
 	serves int            // counts those
 	// awaitsDeal keeps the gateway from listing more stages. See deal.go.
 	awaitsDeal bool
-	borrowed   []int // by stage: from how many of the next cells
+	// redealt means that the deal has changed since the gateway took its first work.
+	redealt  bool
+	borrowed []int // by stage: from how many of the next cells
 	// loans are what those cells had to lend at the last look. Stages that come to the others are listed only if the
 	// next look still wants them, since a whole fleet may be coming.
 	loans []loan
@@ -282,7 +284,7 @@ func (s *Gateway) markForeign(now clock.Time) {
 // announceScope tells the gateway's streams where they may be moved. Borrowed holders count once they have answered, so
 // that a gateway whose view has only dead ones does not send its streams' resumes all over the fleet.
 func (s *Gateway) announceScope(now clock.Time) {
-	c, scope := &s.scope, roster.Scope{Cell: s.Cell(), Deal: s.Deal()}
+	c, scope := &s.scope, roster.Scope{Cell: s.Cell(), Deal: s.Deal(), FirstDeal: s.Cell() > 0 && !s.scope.redealt}
 	if slices.Max(c.borrowed) > 0 {
 		for _, l := range s.view.listed {
 			if cell := l.process.Cell(); !l.Foreign && !c.served[cell] && l.HeardAt > 0 {

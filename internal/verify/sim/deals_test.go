@@ -260,6 +260,27 @@ func TestWaitingLoadDoesNotLandOnAFleetsFirstStages(t *testing.T) {
 	s.expect(s.gateway().admits() && s.gateway().owner.Stats().Cells == 2, "the fleet has not come to serve in two cells")
 }
 
+// The deal before a cold start's first has every stage in one cell, but no gateway has worked under it.
+func TestAResumeJustAfterAColdStartListsNoOtherCell(t *testing.T) {
+	s := eightCells(t)
+	for i := range 16 {
+		s.startGateway(i)
+	}
+	old := s.gateway()
+	s.await("its readiness", func() bool { return old.admits() && len(s.gatewaysOf(old.owner.Cell())) > 1 })
+	c := s.streamingVia(old, 300)
+	s.at(c, 1).die(false)
+	c.hangUp(time.Minute)
+	s.runFor(500 * time.Millisecond)
+	cell := old.owner.Cell()
+	old.die(false)
+	c.via = s.gatewaysOf(cell)[0]
+	c.connect()
+	most := s.mostListed(2 * time.Second)
+	s.expect(most <= 6, "measured: a gateway listed %d stages", most)
+	s.finish()
+}
+
 // Each stream has its holders in several of the new cells.
 func TestResumesAfterANewDealListOnlyTheHoldersThatTheyName(t *testing.T) {
 	s := eightCells(t, func(s *setup) { s.cost = 100 * time.Microsecond })

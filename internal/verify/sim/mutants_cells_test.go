@@ -56,6 +56,9 @@ var cellsMutants = []policyMutant{
 	{"holders say what was borrowed", "TestAResumeFindsAMoveToAnotherCellThatItsLastGatewayNeverPublished", []patch{
 		{"gateway/steer/search.go", "s.followReach(pending, m.Reach, now)", ""},
 	}},
+	{"a first deal has no former stages", "TestAResumeJustAfterAColdStartListsNoOtherCell", []patch{
+		{"gateway/cells/previous.go", "gateway.Info.FirstDeal ||", ""},
+	}},
 	{"a cursor stands in for a record", "TestAResumeFromAGatewayThatNeverPublishedItsCellListsNoOther", []patch{
 		{"gateway/cells/layout.go", "p.Info.Scope = inCursor", ""},
 	}},
