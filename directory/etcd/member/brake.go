@@ -1,61 +1,53 @@
 package member
 
 import (
-	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton/directory/etcd/internal/relay"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/sys/cputime"
 )
 
 const (
-	// Each late batch of renewals multiplies the gap between two pieces of work by gapGrowth, from leastGap up to mostGap.
-	// The gap halves in each gapHalfLife.
-	leastGap, mostGap = time.Millisecond, relay.BatchInterval
-	gapGrowth         = 4
-	gapHalfLife       = 400 * time.Millisecond
+	// A member is starved if a commit of renewals takes slowCommit, though the process has had less than fewCores
+	// meanwhile, and its timer is lateTimer late. A slow disk or a far peer delays no timer, and a busy member uses its cores.
+	slowCommit = 3 * relay.BatchInterval
+	lateTimer  = 10 * time.Millisecond
+	fewCores   = 1.0 / 3
+	// brakeTime outlasts a quick commit or two, after which the whole crowd would pour in again.
+	brakeTime = 1600 * time.Millisecond
 )
 
-// brake slows the gate while renewals are late.
+// brake lets one piece of work through the gate for each batch of renewals, while the member is starved.
 //
-// A member with a CPU quota, or on a starved host, has idle threads while it waits for Raft. The gate would then spend the
-// CPU that the next renewals need. The brake begins gently, since a strong member that a whole fleet's claims make late
-// must go on taking them. See journal/batching-claims.md.
+// With a small CPU quota, or on a crowded host, a member has idle threads while it waits for Raft. The gate would then
+// spend the CPU that the next renewals need. See journal/batching-claims.md.
 type brake struct {
-	turn sync.Mutex // held while a piece of work waits
-	next clock.Time // guarded by turn
-
-	mu        sync.Mutex
-	gap       time.Duration // as of pressedAt
-	pressedAt clock.Time
+	until atomic.Int64 // a clock.Time
+	turn  sync.Mutex
 }
 
-// press takes a late batch.
-func (b *brake) press(now clock.Time) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.gap, b.pressedAt = min(max(gapGrowth*b.decayed(now), leastGap), mostGap), now
+// timeCommit returns what to call once a commit of renewals has ended.
+func (b *brake) timeCommit() (ended func() bool) {
+	began, used := clock.Now(), cputime.Ran()
+	return time.AfterFunc(slowCommit, func() { b.noteSlowCommit(began, clock.Now(), cputime.Ran()-used) }).Stop
 }
 
-func (b *brake) decayed(now clock.Time) time.Duration {
-	return time.Duration(float64(b.gap) * math.Exp2(-float64(now-b.pressedAt)/float64(gapHalfLife)))
+func (b *brake) noteSlowCommit(began, now clock.Time, used time.Duration) {
+	if took := now - began; took > slowCommit+lateTimer && used.Seconds() < fewCores*took.Seconds() {
+		b.until.Store(int64(now + brakeTime))
+	}
 }
 
-func (b *brake) gapAt(now clock.Time) time.Duration {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.decayed(now)
-}
+func (b *brake) applies(now clock.Time) bool { return now < clock.Time(b.until.Load()) }
 
 // await returns when a piece of work may start.
 func (b *brake) await() {
 	b.turn.Lock()
 	defer b.turn.Unlock()
-	now := clock.Now()
-	time.Sleep(b.next - now)
-	b.next = max(b.next, now-timerSlack) + b.gapAt(now)
+	if b.applies(clock.Now()) {
+		time.Sleep(relay.BatchInterval)
+	}
 }
-
-// timerSlack is how late a member's timers may be. Short gaps make up for it.
-const timerSlack = 5 * time.Millisecond

@@ -166,6 +166,7 @@ func (m *Member) commit(ctx context.Context, request *pb.TxnRequest) (_ *pb.TxnR
 	if server == nil || !server.serving.Load() {
 		return nil, 0, errNotRunning
 	}
+	defer m.gate.brake.timeCommit()()
 	response, err := server.commit(ctx, request)
 	if err == nil && !server.settleRevival(ctx) { // a holder that asks next must find the doubt
 		err = errNotRunning

@@ -19,7 +19,7 @@ const maxCalls, maxBatches = 3, 2
 // Go has no priorities, so a thousand handshakes or listings would each take a turn before every
 // step of Raft. The gate lets them start one at a time, and only when a thread has nothing else to
 // do. Renewals do not pass it. What waits costs no CPU, and leaves its line when its client gives up.
-// If renewals are late all the same, a [brake] spaces the work out.
+// On a member that is kept from its cores, a [brake] also spaces the work out.
 type gate struct {
 	// Each kind of work has a line, so that a crowd of one kind holds up no other.
 	handshakes, glances, calls, claims line

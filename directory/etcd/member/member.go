@@ -42,7 +42,6 @@ import (
 
 	"fernhollow.example/baton/directory/etcd/internal/dial"
 	"fernhollow.example/baton/directory/etcd/internal/relay"
-	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/sys/spool"
 )
 
@@ -107,6 +106,7 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 	}
 	log, flushLog := spool.Logger(cmp.Or(cfg.Logger, slog.Default())) // a log that blocks must not stop Raft
 	m := &Member{cfg: cfg, log: log, flushLog: flushLog, started: time.Now(), peers: newPeerClient(cfg.TLS), done: make(chan struct{})}
+	m.relay = relay.NewServer(m.commit)
 	m.condition.note(errors.New("it is starting"))
 	bypassProxy(cfg, m.log)
 	var opened []func() error
@@ -128,7 +128,6 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 		return nil, err
 	}
 	opened = append(opened, m.gate.close)
-	m.relay = relay.NewServer(m.commit, func() { m.gate.brake.press(clock.Now()) })
 	clientLimit, peerLimit := portLimits()
 	clientListener, err := new(net.ListenConfig).Listen(ctx, "tcp", cfg.ClientAddress)
 	if err != nil {

@@ -26,9 +26,8 @@ const (
 	maxCommits = 4
 	// maxQueued bounds the renewals that wait for a batch. Beyond it, connections are not read.
 	maxQueued = 16 * maxBatch
-	// A renewal is late once the next is due. After commitTimeout the default lease has ended, so the renewal is given up,
-	// and its holder sends a fresher one.
-	lateAfter     = tenure.MaxInterval
+	// commitTimeout is how long after its arrival a renewal is given up, so that its holder sends
+	// a fresher one. Until then its answer can still keep a lease from lapsing.
 	commitTimeout = directory.DefaultLease - tenure.MaxInterval
 	// idleTimeout drops the connection of a holder that has gone silent or to another member.
 	idleTimeout = time.Minute
@@ -40,7 +39,6 @@ type Commit func(ctx context.Context, request *pb.TxnRequest) (_ *pb.TxnResponse
 // Server is a member's relay.
 type Server struct {
 	commit Commit
-	late   func()
 	queue  chan waiting
 }
 
@@ -68,9 +66,9 @@ func (h *holder) mayAnswerIn(revival uint64) bool {
 	return h.revival == revival
 }
 
-// NewServer returns a relay that does nothing until Run. It calls late for each batch that becomes so.
-func NewServer(commit Commit, late func()) *Server {
-	return &Server{commit: commit, late: late, queue: make(chan waiting, maxQueued)}
+// NewServer returns a relay that does nothing until Run.
+func NewServer(commit Commit) *Server {
+	return &Server{commit: commit, queue: make(chan waiting, maxQueued)}
 }
 
 // Serve reads one holder's renewals until it hangs up, sends nonsense, or ctx ends.
@@ -138,9 +136,7 @@ func (s *Server) settle(ctx context.Context, batch []waiting) {
 	for i, one := range batch {
 		renewals[i] = txn.Nest(one.Txn())
 	}
-	overdue := time.AfterFunc(lateAfter-time.Since(batch[0].arrived), s.late)
 	outcome, revival, err := s.commit(ctx, txn.If().Then(renewals...))
-	overdue.Stop()
 	deadline := time.Now().Add(commitTimeout)
 	for i, one := range batch {
 		if err == nil && !one.conn.mayAnswerIn(revival) {
