@@ -29,7 +29,9 @@ func (n *Node) claimOrVisit(ctx context.Context, v *vigil, leaves func(present s
 		return err
 	}
 	refusedAt, slowest := clock.Now(), clock.Now()-began
-	left := func() time.Duration { return refusedAt + min(verdictTime+verdictCalls*slowest, maxVerdictTime) - clock.Now() }
+	left := func() time.Duration {
+		return refusedAt + min(verdictTime+verdictCalls*slowest, maxVerdictTime) - clock.Now()
+	}
 	for guestName(err) != "" && left() > 0 && v.await(left(), claimEvery) {
 		began = clock.Now()
 		err = n.tryClaim(ctx, name, leaves)
