@@ -11,7 +11,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
+	"fernhollow.example/baton/directory/internal/tenure"
 )
 
 const (
@@ -25,8 +27,8 @@ const (
 	// maxQueued bounds the renewals that wait for a batch. Beyond it, connections are not read.
 	maxQueued = 16 * maxBatch
 	// commitTimeout is how long after its arrival a renewal is given up, so that its holder sends
-	// a fresher one.
-	commitTimeout = time.Second
+	// a fresher one. Until then its answer can still keep a lease from lapsing.
+	commitTimeout = directory.DefaultLease - tenure.MaxInterval
 	// idleTimeout drops the connection of a holder that has gone silent or to another member.
 	idleTimeout = time.Minute
 )
