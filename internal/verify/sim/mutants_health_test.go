@@ -155,7 +155,7 @@ var healthMutants = []policyMutant{
 	{"a witness is asked again", "TestAWitnessIsAskedAgainAboutAStageThatItReached", []patch{
 		{"gateway/health/witnesses.go", "if now-q.askedAt < permit+q.askedAt-q.openedAt {", "if true {"},
 	}},
-	{"the queue at an heir", "TestStreamsLeaveASlowHeirAtThePaceOfItsPeers", []patch{
+	{"the queue at an heir", "TestNoStreamStopsToWaitForASlowHoldersExports", []patch{
 		{"gateway/steer/moves.go", "min(max(staying, shortWait), maxMovedRebuild)", "staying+time.Hour"},
 	}},
 	{"a mean of withheld CPU", "TestABusyMachineThatIsStoppedBrieflyForHalfOfTheTimeIsLeft", []patch{
