@@ -19,7 +19,7 @@ var healthMutants = []policyMutant{
 	{"a silent zone is judged whole", "TestASilentZonesIdleHoldersAreJudgedBeforeAnyResumeComes", []patch{
 		{"gateway/health/witnesses.go", " || h.InSilentZone()", ""},
 	}},
-	{"an idle holder's permit shrinks", "TestZoneThatKeepsFailingIsTrustedLaterEachTime", []patch{
+	{"an idle holder's permit shrinks", "TestAnIdleStagesLossIsFoundSoonAfterAHiccup", []patch{
 		{"gateway/health/silence.go", "d.reviewPermit(h)", ""},
 	}},
 	{"streams before copies", "TestStreamsGoOnBeforeTheirStandbysAreMadeAgain", []patch{
@@ -155,7 +155,7 @@ var healthMutants = []policyMutant{
 	{"a witness is asked again", "TestAWitnessIsAskedAgainAboutAStageThatItReached", []patch{
 		{"gateway/health/witnesses.go", "if now-q.askedAt < permit+q.askedAt-q.openedAt {", "if true {"},
 	}},
-	{"the queue at an heir", "TestStreamsLeaveASlowHeirAtThePaceOfItsPeers", []patch{
+	{"the queue at an heir", "TestNoStreamStopsToWaitForASlowHoldersExports", []patch{
 		{"gateway/steer/moves.go", "min(max(staying, shortWait), maxMovedRebuild)", "staying+time.Hour"},
 	}},
 	{"a mean of withheld CPU", "TestABusyMachineThatIsStoppedBrieflyForHalfOfTheTimeIsLeft", []patch{
