@@ -28,6 +28,10 @@ import (
 // maxDraftBytes bounds the activations of one step's drafts, which go beyond their reader's window.
 const maxDraftBytes = DefaultWindow / 2
 
+// maxDraftTime is the most that all streams' drafts together add to a pass of all stages. A fault can cost a stream three
+// times that: the pass that is lost, the rebuild of its last drafts, and the next pass.
+const maxDraftTime = 250 * time.Millisecond
+
 // drafts is what a binding has beyond its log. Most bindings have none.
 type drafts struct {
 	drafter draft.Drafter // at the first stage
@@ -91,8 +95,8 @@ func (h *Holder) addDrafts(b *binding, most int) int {
 		return 0
 	}
 	if h.config.Stage == 0 {
-		// All streams' drafts together lengthen a pass by no more than one call of a prompt would. A fault's wait comes on top.
-		h.guess(b, from, min(most, h.costs.BulkSlice/max(h.stats.Live, 1)))
+		inTime := int(maxDraftTime / time.Duration(h.config.Spec.Stages) / max(h.costs.Bulk, 1))
+		h.guess(b, from, min(most, min(h.costs.BulkSlice, inTime)/max(h.stats.Live, 1)))
 	}
 	if b.drafts == nil || b.drafts.arrived.binding != b.id || b.drafts.arrived.from != from {
 		return 0
