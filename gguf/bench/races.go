@@ -44,9 +44,6 @@ var races = []race{
 	{name: "defaults, 32 streams", load: load{32, 16, 32, continues}, stages: 1, shares: true},
 }
 
-// leastWithDrafts is the goal for text that drafts do not help, as a share of the speed without them.
-const leastWithDrafts = 0.97
-
 var noDrafts = []string{"--drafts", "0"}
 
 type starter func() (*system, error)
@@ -65,7 +62,7 @@ func (b *bench) race(ctx context.Context, r race) (result, error) {
 	if r.reply == 1 { // there is nothing to guess
 		starters = starters[:2]
 	}
-	speeds, err := b.takeTurns(ctx, r.load, b.Runs, starters)
+	speeds, err := b.takeTurns(ctx, r.load, b.Runs, starters, nil)
 	if err != nil {
 		return result{}, err
 	}
@@ -84,27 +81,9 @@ func (b *bench) race(ctx context.Context, r race) (result, error) {
 	return result{text, ratio >= r.goal}, nil
 }
 
-// costOfDrafts compares baton with itself. The goal is close to the noise, so it takes many short runs, in pairs.
-func (b *bench) costOfDrafts(ctx context.Context, l load) (result, error) {
-	speeds, err := b.takeTurns(ctx, l, 5*b.Runs, []starter{
-		func() (*system, error) { return b.startBaton(ctx, b.shape(2, 1)...) },
-		func() (*system, error) { return b.startBaton(ctx, slices.Concat(b.shape(2, 1), noDrafts)...) },
-	})
-	if err != nil {
-		return result{}, err
-	}
-	var ratios []float64
-	for run := range speeds[0] {
-		ratios = append(ratios, speeds[0][run]/speeds[1][run])
-	}
-	text := fmt.Sprintf("%s / no drafts %s; pairs %.3f (%.2f-%.2f); goal %v",
-		spread(speeds[0]), spread(speeds[1]), median(ratios), slices.Min(ratios), slices.Max(ratios), leastWithDrafts)
-	return result{text, median(ratios) >= leastWithDrafts}, nil
-}
-
 // takeTurns gives each system the same new prompts in each run, and returns their tokens a second.
-// It fails unless all of baton's give the same bytes.
-func (b *bench) takeTurns(ctx context.Context, l load, runs int, starters []starter) (speeds [][]float64, err error) {
+// It fails unless all of baton's give the same bytes. It calls atEnd, if set, before it stops them.
+func (b *bench) takeTurns(ctx context.Context, l load, runs int, starters []starter, atEnd func([]*system) error) (speeds [][]float64, err error) {
 	warmUp, err := b.prompts.next(load{min(l.streams, 4), min(l.prompt, 100), 8, continues})
 	if err != nil {
 		return nil, err
@@ -147,5 +126,8 @@ func (b *bench) takeTurns(ctx context.Context, l load, runs int, starters []star
 			}
 		}
 	}
-	return speeds, nil
+	if atEnd != nil {
+		err = atEnd(systems)
+	}
+	return speeds, err
 }

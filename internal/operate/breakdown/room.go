@@ -86,7 +86,7 @@ func worstLoss(report status.Report) (sentence string, exposed bool) {
 		for _, need := range report.Needs {
 			its := job{need.Model, need.Stage}
 			if use := need.Load / float64(max(len(serving[its])-len(lost[its]), 1)); use > fullest {
-				fullest, worst = use, fmt.Sprintf("without %s, stage %d would be %s full", place, need.Stage, percent(use))
+				fullest, worst = use, fmt.Sprintf("without %s, this load is %s of what stage %d can do in full batches", place, percent(use), need.Stage)
 			}
 		}
 	}

@@ -16,19 +16,19 @@ func TestTheRoomIsThatOfTheShortestStageAndTheWorstLoss(t *testing.T) {
 		{Loss: "Any one zone can be lost"}: func(*status.Report) {},
 		{
 			Load: "At least 50% more load fits: stage 2 has 6, and needs 4.0" + reserve,
-			Loss: "Any one zone can be lost: without z0, stage 2 would be 50% full",
+			Loss: "Any one zone can be lost: without z0, this load is 50% of what stage 2 can do in full batches",
 		}: func(r *status.Report) { need(r, 2, 4) },
 		{
 			Load: "Add processes before more load: stage 2 has 6, and needs 10.5" + reserve, Short: true,
-			Loss: "A zone cannot be lost at this load: without z0, stage 2 would be 125% full", Exposed: true,
+			Loss: "A zone cannot be lost at this load: without z0, this load is 125% of what stage 2 can do in full batches", Exposed: true,
 		}: func(r *status.Report) { need(r, 5, 10.5) },
 		{
 			Load: "At least 7 times this load fits: the gateways are busy 10% of the time",
-			Loss: "Any one zone can be lost: without z0, stage 0 would be 5% full",
+			Loss: "Any one zone can be lost: without z0, this load is 5% of what stage 0 can do in full batches",
 		}: func(r *status.Report) { r.Needs = []status.Need{{ModelName: "m", Load: 0.2, Needed: 0.5}} },
 		{
 			Load: "At least 3 times this load fits: stage 2 has 6, and needs 2.0" + reserve,
-			Loss: "Any one zone can be lost: without z0, stage 2 would be 30% full",
+			Loss: "Any one zone can be lost: without z0, this load is 30% of what stage 2 can do in full batches",
 		}: func(r *status.Report) { need(r, 1.2, 2) },
 		{Loss: "The loss of zone z0 would leave no gateway", Exposed: true}: func(r *status.Report) { r.Gateways = r.Gateways[:1] },
 		{Loss: "The loss of zone z1 would leave no process for stage 3", Exposed: true}: func(r *status.Report) {
