@@ -95,7 +95,7 @@ func (h *Holder) addDrafts(b *binding, most int) int {
 		return 0
 	}
 	if h.config.Stage == 0 {
-		inTime := int(maxDraftTime / time.Duration(h.config.Spec.Stages) / max(h.costs.Bulk, 1))
+		inTime := int(maxDraftTime / time.Duration(h.config.Spec.Stages) / h.draftTime())
 		h.guess(b, from, min(most, min(h.costs.BulkSlice, inTime)/max(h.stats.Live, 1)))
 	}
 	if b.drafts == nil || b.drafts.arrived.binding != b.id || b.drafts.arrived.from != from {
@@ -131,11 +131,15 @@ func (h *Holder) guess(b *binding, from, most int) {
 	}
 }
 
+// draftTime is what a draft is taken to add to a call. That is three times the scheduler's cost of a position, which errs low
+// while calls are alike in size, and leaves out the last stage's sampling. See journal/several-tokens-a-pass.md.
+func (h *Holder) draftTime() time.Duration { return max(3*time.Duration(h.costs.Run.Slope), 1) }
+
 // draftCosts takes the later stages to be like this one. A lone stream waits for its position at each. Many streams
 // wait for each other's, so a busy stage makes only drafts that are nearly certain.
 func (h *Holder) draftCosts() draft.Costs {
 	spec := &h.config.Spec
-	position := time.Duration(h.costs.Run.Slope) * time.Duration(max(h.stats.Live, spec.Stages))
+	position := h.draftTime() * time.Duration(max(h.stats.Live, spec.Stages))
 	return draft.Costs{Pass: (h.costs.Run.Of(0)+spec.StepDelay)*time.Duration(spec.Stages) + position, Draft: position}
 }
 
