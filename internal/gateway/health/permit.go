@@ -13,7 +13,7 @@ const (
 	maxPermit = 2500 * time.Millisecond
 	// A permit lasts permitPerProcess for each stream of heartbeats on a core, and permitPerWatched for each that runs
 	// the gateway's work. Heartbeats then take about a twentieth of a core at either end.
-	permitPerProcess, permitPerWatched = 4 * time.Millisecond, time.Millisecond
+	permitPerProcess, permitPerWatched = 8 * time.Millisecond, time.Millisecond
 	// mostBeats come in one permit.
 	mostBeats = 12
 )
