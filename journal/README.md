@@ -68,6 +68,7 @@ All entries follow, by subject.
 - [Verdicts under a crowd](verdicts-under-a-crowd.md)
 - [A whole zone's loss: streams before copies](streams-before-copies.md)
 - [What a zone's crowd of resumes costs](a-zones-crowd.md)
+- [A zone's last streams](a-zones-last-streams.md)
 - [Work on a slow machine](slow-heirs.md)
 - [Leaving a slow machine](leaving-a-slow-machine.md)
 - [Telling a frozen engine from a slow one](frozen-engines.md)

@@ -102,7 +102,7 @@ The median gateway had accepted 90% of its resumes after 393 ms, and given those
 - The report's "1.3 s for witnesses" is no first verdict. A move records its holder's *latest* silence, and 16 of the stages were judged again and again until then [M]. That happens when witnesses do not confirm a verdict for resumes in time [I].
 - **Its streams all had their next token at about 1,570 ms, whether they had moved at 400 or at 1,300** [M]. So they did not wait for their moves, or for stages. That fits `Owner.Withhold`, which keeps all inputs back while a gateway is outnumbered or its lease runs out [I]. It had lost most of the machines that it used, and the directory had lost a member while the others' hosts withheld half of their CPU. Nothing records which of the two it was.
 
-The next step is to name withheld input among a wait's causes, and to keep a move's first verdict. If the cause is the count of machines, a zone that witnesses have missed should not count against the gateway.
+[That guess was wrong](a-zones-last-streams.md): the gateway was behind with its moves.
 
 The very last streams were resumes at another gateway, whose host withheld 47%. Its verdicts came after 570 to 710 ms, and a few of its resumes then waited up to 1.7 s [M]. Why was not traced.
 

@@ -49,7 +49,7 @@ The release missed the join's goal each time.
 
 The host withheld 160 s in the release's first run, so its refusals and slow first tokens are no evidence of a gain.
 In the two quiet pairs, 07e5895b took 5 to 6% more CPU for a step and 2 to 5% more memory. A kill's median is 284 against 245,
-which is above the release's range.
+which is above the release's range. [Twelve more kills of each](a-zones-last-streams.md) showed no difference.
 
 ## Not run
 

@@ -76,7 +76,7 @@ Percent of their cores, in the first 2 s. The rest was withheld by hosts.
 
 [M] is measured, and [I] inferred.
 
-**A zone: two slower machines.** Of the worst 1,000 waits, 971 were on one gateway, whose host withheld 35% of its CPU [M]. Its first verdicts were on time, and the 1.3 s in the table is a later one. Its streams all had a token at about 1,570 ms, whenever they had moved [M], so it probably [held their input back](a-zones-crowd.md) [I]. The very last were resumes at another, which lacked 46% and had 400 in its line [M]. Nine gateways in ten had made their last move by 642 ms. Of 100,000 streams, 3,015 waited over 1 s, where 15,097 did before.
+**A zone: two slower machines.** Of the worst 1,000 waits, 971 were on one gateway, whose host withheld 35% of its CPU [M]. Its first verdicts were on time, and the 1.3 s in the table is a later one. Its streams all had a token at about 1,570 ms, whenever they had moved [M], so it probably [held their input back](a-zones-crowd.md) [I]. ([It did not.](a-zones-last-streams.md)) The very last were resumes at another, which lacked 46% and had 400 in its line [M]. Nine gateways in ten had made their last move by 642 ms. Of 100,000 streams, 3,015 waited over 1 s, where 15,097 did before.
 
 **The calm, and the single machines: proxies that move streams.** Four fifths of the calm's worst 1,000 were resumes [M]. Proxies took 3,625 streams from eight gateways for lag, and 2,457 from six for silence, in 15 s [M]. The very worst went to and fro between two gateways whose hosts withheld 32 and 39% [M], most likely because they share a cell, and a resume stays in its cell [I]. The same moves fill every row. The 1,704 ms beside the slow gateway began 18.6 s after that event, at those two [M]. The streams that the lost stage machine itself hit waited at most 398 ms [M]. The two-cell runs, with fewer such hosts, cut nothing in the calm.
 
