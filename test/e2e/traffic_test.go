@@ -51,7 +51,13 @@ type traffic struct {
 // startTraffic returns once every client has had a token.
 func startTraffic(t *testing.T, m model.Model, urls []string, expect expectations) *traffic {
 	t.Helper()
-	tr := &traffic{t: t, model: m, client: newClient(t, urls, expect), expect: expect, lags: watchLags(t, urls)}
+	tr := &traffic{t: t, model: m, expect: expect, lags: watchLags(t, urls)}
+	tr.client = newClient(t, urls, expect, func(config *client.Config) {
+		if !expect.resumes {
+			config.HTTPClient = &http.Client{Transport: departures{&http.Transport{MaxIdleConnsPerHost: streams}}}
+			t.Cleanup(config.HTTPClient.CloseIdleConnections)
+		}
+	})
 	t.Cleanup(tr.clients.Wait) // t.Context has ended by then
 	var started sync.WaitGroup
 	started.Add(streams)
@@ -66,11 +72,14 @@ func startTraffic(t *testing.T, m model.Model, urls []string, expect expectation
 	return tr
 }
 
-func newClient(t *testing.T, urls []string, expect expectations) *client.Client {
+func newClient(t *testing.T, urls []string, expect expectations, changes ...func(*client.Config)) *client.Client {
 	t.Helper()
 	config := client.Config{URLs: urls, APIKey: expect.apiKey}
 	if !expect.resumes {
 		config.Silence = patience
+	}
+	for _, change := range changes {
+		change(&config)
 	}
 	c, err := client.New(config)
 	must(t, err)
@@ -108,14 +117,15 @@ func (tr *traffic) keepAsking(i int, onToken func()) {
 func (tr *traffic) ask(request client.Request, onToken func()) error {
 	ctx, cancel := context.WithTimeout(tr.t.Context(), patience)
 	defer cancel()
-	stream, err := tr.client.Generate(ctx, request)
+	var departed atomic.Int32
+	stream, err := tr.client.Generate(context.WithValue(ctx, departures{}, &departed), request)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
 	url, resumes := stream.URL(), 0
 	for last := time.Now(); stream.Next(); last = time.Now() {
-		if stream.Resumes() > resumes && !tr.mayLeave(url) {
+		if stream.Resumes() > resumes && !tr.mayLeave(url, &departed) {
 			return fmt.Errorf("%s lost its connection to a gateway that neither drains nor lags", stream.ID())
 		}
 		url, resumes = stream.URL(), stream.Resumes()
@@ -128,15 +138,16 @@ func (tr *traffic) ask(request client.Request, onToken func()) error {
 	switch {
 	case stream.Err() != nil:
 		return fmt.Errorf("%s after %d tokens: %w", stream.ID(), len(stream.Seen()), stream.Err())
-	case stream.Resumes() > resumes && !tr.mayLeave(url):
+	case stream.Resumes() > resumes && !tr.mayLeave(url, &departed):
 		return fmt.Errorf("%s lost its connection after its last token", stream.ID())
 	}
 	return checkTokens(tr.model, request, stream.Seen())
 }
 
 // mayLeave reports whether a stream had a right to go on elsewhere than at a gateway.
-func (tr *traffic) mayLeave(url string) bool {
-	return tr.expect.resumes || tr.expect.handOffs && checkReady(url) != nil || tr.lags.lagged(url)
+func (tr *traffic) mayLeave(url string, departed *atomic.Int32) bool {
+	chose := departed.Swap(0) > 0
+	return tr.expect.resumes || tr.expect.handOffs && checkReady(url) != nil || chose && tr.lags.lagged(url)
 }
 
 func plain(prompt string, length int) client.Request {
