@@ -131,3 +131,27 @@ The guess was heartbeats, since 64 machines each believe that they have all 20 c
 By arithmetic, 200,000 streams are 5,000 of a proxy's 8,881 places for one key, 2,400 of a gateway's 20,000 generations, and about 150 MB of a stage's 1 GiB. Two runs on one host refused nothing. One gave 24 stages the target's cores and 2,400 streams, and they were 54% busy, where the room for a zone begins at 67%. The other put 5,000 streams of a cheap model through one proxy, with 20,000 descriptors.
 
 At full size the fleet carried 200,000, and no fixed limit refused. But proxies took healthy gateways for silent there, and gateways that were behind with the resumes refused 98 requests.
+
+## The gateway that listed the fleet
+
+**The cause.** A resume whose state has moved also looks where its last gateway worked under the previous deal, for 5 s after that has ended. The deal before a cold start's first has one cell, so that was every stage, though no gateway had worked under it. The simulator showed it at once: 48 stages listed, where a cell has 6.
+
+A gateway's scope now says if it has worked under one deal only. That is in its record, in its cursors, and in its bids, since a relayed try that is lost has no cursor yet. The last was not seen to matter, and follows from the code.
+
+Three seeds of dcfecc4d on a host of its own with 32 cores. The shares are of the last two rows, by the true times.
+
+| CPU withheld | 6% | 1% | 0% |
+| --- | --: | --: | --: |
+| With no load, seconds until all gateways were ready | **10.7** | 8.4 | 7.7 |
+| The same for 47dffb48, just before each, with 0 to 1% withheld | 12.3 | 7.7 | 7.8 |
+| Of the wanted tokens | **71%,** rising to 82 | **89%** | **87%** |
+| Lost leases | 0 | 0 | 0 |
+| The most links of a gateway | 395 | 223 | 224 |
+
+So 90% is still missed. The gateways used 8.9 of their ten cores for 13,000 tokens a second. At the target, one gateway carries as many on two cores: there 1,200 streams share the heartbeats of its 170 links, and here 70 do. A profile of them on a busy host, with few streams, had nothing large to take out: looks at holders were 11%, the book 6%, the pulse's test of admission 6%, and deciding what to borrow 4%. Fewer heartbeats would need placement that keeps a gateway with few streams on few stages. That was not built, since it trades balance for a load that the target does not have.
+
+## A request's time under the lock
+
+`BenchmarkLevel`, three runs on shared cores: a request takes 17 µs with 160 stages, 20 to 21 with 2,000 and 32 to 39 with 10,000. A resume takes 74 to 87, 89 to 95 and 90 to 95. So the goal of 1.5 times holds at the target's size, and **a request misses it at 10,000, with 1.9 to 2.3 times.**
+
+In a profile the whole difference is one question to each of 61 cells, at about 0.25 µs: a third to find the gateway, and the rest to encode and queue. Halving that would pass the benchmark and change nothing, since the benchmark leaves out the 61 writes and answers, which cost far more. The cure is an index of prefixes that is divided among the gateways, and another way to learn of a bad request and of spare room, which the same question asks. That was not built.

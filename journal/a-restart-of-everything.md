@@ -61,3 +61,38 @@ In the simulator, 120 streams took 16 s to rebuild. After 6 s they made 1,550 st
 One run of 32408731 on the machines of the first. **No request failed,** where 92,319 had. The tokens were back at 90% 31 s after the start, so the goal of 30 s is just missed. The last stream waited 37 s, and 2,775 new requests were refused.
 
 Stages had names after 9.8 / 11.4 / 11.7 s (half, 90%, all), and gateways took the resumes within 2 s of the last. The rest is rebuilding. So the names still take half of what could be saved, and a stage's proof of its predecessor's exit is the next thing to build. The busiest gateway had 2,200 streams where 1,200 is even. Gateways that served from their saved views had up to 862 links until the directory's view came.
+
+## Where those 31 s went
+
+From that run's logs, meters and waits. Times are seconds after the restart.
+
+| From, to | What everyone waited for | The measurement |
+| --- | --- | --- |
+| 0 to 2 | Two members' election | |
+| 2 to 4 | The quiet lease | |
+| 4 to 7.6 | A lease of silence | The reaper counts half of the time while writes are slow, and 2,000 first claims were arriving. Members used 0.7 to 1.5 cores |
+| 7.6 to 10.5 | **The reaper's marks** | It sent 21 batches in turn, each a read and a write, at 140 ms a batch |
+| 10.5 to 11.7 | The last jurors and claims | |
+| 11.7 to 13 | **A second with no new stage,** which ends a gateway's wait for a starting fleet | No gateway had over 26 links at 12 s |
+| 13 to 20 | Rebuilds | The median stage machine was 87 to 99% busy. 6,686 streams of 100,000 still waited at 20 s |
+| 20 to 31 | New standbys | Few streams waited, but the typical token took 20 ms extra in place of 10. Stage machines sent up to 157 MB/s in place of 45, and were 65 to 82% busy in place of 49. The tokens rose from 72 to 90% |
+
+The uneven gateways were a wrong suspect: the median one was half idle throughout. The one with 2,200 streams had 728 when the rebuilds began, and got the rest later. Nearly all of the 2,775 refusals came during the rebuilds, when [repairs go first](overload-costs-the-excess.md#repairs-after-a-mass-restart). The last streams had prompts of 4,000 to 10,000 tokens.
+
+Three changes take the two bold rows. None is a new way to free a name.
+
+1. **The reaper sends eight batches at once.** Each has its own guards, as before.
+2. **A waiter gives jurors eight times as long as its last calls took,** up to 2 s, before it takes a guest's name. With the first change alone, marks outran the jurors, and most stages became guests, which doubles their claims.
+3. **A gateway's wait ends with the last stage that it knew.** If one stays away, the second's pause applies as before. `make bench-restart` does not show this, so its gain of about 1 s is by the table above.
+
+| `make bench-restart`, on a shared host | Stages with names, s: half / all | Guests | The members' CPU, s |
+| --- | --- | --: | --: |
+| Before; the last two ran in turn with the last row's | 10.3 / 13.0; 8.0 / 10.2; 8.3 / 10.8; 9.3 / 13.4 | 675; 321; 565; 659 | 43; 38; 40; 46 |
+| The first change | 9.5 / 11.7 | 1,754 | 47 |
+| That, and four threads for a member | 9.1 / 12.6 | 1,917 | 62 |
+| The first two, with four threads and a quarter of the collections | 7.6 / 10.9 | 1,088 | 47 |
+| **The first two** | 8.7 / 9.4; 7.8 / 9.5; 9.1 / 11.0 | 0; 0; 0 | 33; 35; 37 |
+
+More threads brought the first name 0.6 to 1.6 s sooner, and the last no sooner, so they were left out. By the two tables the tokens should be back 2 to 3.5 s sooner. **That has not run at full size.**
+
+**What stands in the way.** Six seconds are the election and two leases, which only a stage's proof of its predecessor's exit would shorten. Seven are computing at nearly all cores. The rest is the cost of protecting the streams again.

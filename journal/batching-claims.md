@@ -58,3 +58,31 @@ That is weak evidence: two of those four runs served next to none of the flood. 
 Until a gateway had approved of it, a stage asked all gateways of its version at each probe: by arithmetic, 168,000 connections for one round at full size. The fleet's harness probes no stage, so no run showed it, but Kubernetes does every 2 s. A stage now asks those that have a link with it, or with none three of each cell.
 
 A stage whose model has no `Settings` still lists all stages three times as it starts, to compare builds. That grows with the square of the fleet, and was not measured.
+
+## A starved member brakes
+
+**A third look** counted each kind of call and each commit at the members, second by second. Under the flood a member gets 100 to 160 ms of CPU a second, and spent all of it. A third went to handshakes. Two things were wrong.
+
+- **An idle thread is no sign of spare CPU.** A throttled member is idle whenever it waits for Raft. The gate then spent the CPU that its next renewals needed.
+- **A lease had to outlast two slow answers.** A holder whose renewal is slow asks another member too, but threw that answer away once the first had come. And a relay gave a commit up after 1 s, though an answer helps for 1.6.
+
+Each variant ran as two copies on a pair of cores, with six pairs at once on a shared host.
+
+| The members | Runs that passed |
+| --- | --- |
+| As they were | 1 of 4 |
+| Every answer counts, for up to 1.6 s | 2 of 4 |
+| Holders turn to another member only after 700 ms | 1 of 4 |
+| The gate is open for a tenth of the time while renewals are late | 1 of 4 |
+| It lets one piece of work in for each batch while they are late | 2 of 8 |
+| That, and every answer counts (076b5527) | 7 of 8, and then 4 of 12 |
+| Those, and the gate stays so for 1.6 s | 18 of 18 |
+| Every answer counts, and the gap between pieces grows fourfold with each late batch and then decays (73121587) | 22 of 36 |
+| **Every answer counts, and the 1.6 s begin only on a starved member** (kept) | 24 of 24, with 0.22 to 0.88 s of lease left |
+| That, without the test of the timer | 11 of 12 |
+
+One quick commit used to reopen the gate, and the whole crowd then poured in. So the brake has to hold.
+
+**Lateness alone is the wrong signal.** Members that are busy with a whole fleet's claims are late too. With the growing gap, one run of `make bench-restart` had gaps of up to 71 ms, and took 12 s where others took 9.4 to 11. A slow disk or a far peer would also have kept the brake on for good. So a member counts as starved only if a commit takes 240 ms while it has had under a third of a core, and its own timer is late. In two runs of `make bench-restart` that never happened.
+
+**The cost.** A starved member takes about 12 handshakes or calls a second, and so does one that has just thawed, for 1.6 s. Operators' calls do not wait for the brake. Handshakes of holders and the accepting of connections still pass no gate, so a member with far less CPU would still lose leases.

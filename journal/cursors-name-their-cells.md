@@ -20,3 +20,17 @@ The deal's list of recent gateways and their cells is deleted, since cursors now
 **What is left.** A gateway that begins to borrow after a stream's last token, and ends before its record says so, is not followed there. That is half a second while it has the directory. ea9b975e found such a move only if the cursor happened to name another holder of that cell. A cursor from two deals ago, of a gateway with no record of the present deal, still lists the fleet.
 
 **A wrong guess.** The first tests passed with the fix taken out. They allowed one repeated step, for the one in flight at the cut, and a transcript spares all steps but the one in flight at the gateway's end. They now count from the resume on.
+
+## Holders pass the word on
+
+That window is now nearly closed, through the nodes that a resume asks anyway. A gateway's permits say how far it borrows. When that rises, it tells every holder that has work of it, before it gives the borrowed one any. A holder keeps the figure with the stream's binding, and puts it in its answer. A resume that hears of more than its cursor and the record say lists those cells, and asks again. This needs no directory, costs a byte in each permit and answer, and delays no move.
+
+The new test ran one step again without it.
+
+| Way, all argued | Why not |
+| --- | --- |
+| Send the client a cursor with no token | A client that is cut off or has hung up does not get it |
+| A holder names the stream's neighbours | That needs readers as well as sources, and a round of questions for each stage that has moved |
+| A holder answers with the farthest reach of any gateway | One gateway's borrowing would make every resume in its cell dial the next |
+
+**What is left.** The gateway must have lost every holder of the stream at once, standbys included, or its word must be lost on the way to all of them. ea9b975e found such a move only if the cursor named a holder in the very cell that was borrowed.
