@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
-	"os"
 	"strconv"
 	"time"
 
@@ -104,7 +103,6 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 		if c.Resumable {
 			defer connectionOf(r.Context()).closeIfStranded(s.gateway.MayBeSplit)()
 		}
-		connectionOf(r.Context()).holdsHead = s.intake.isLimited() && os.Getenv("HOLD") != ""
 		sendStream(r.Context(), w, c, opening, s.writers)
 		return nil
 	case c.response != nil:

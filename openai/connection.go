@@ -35,9 +35,6 @@ type connection struct {
 	turns   *turns
 	hasTurn atomic.Bool // the present request has had its turn
 
-	// holdsHead lets the next write wait for the one after it.
-	holdsHead bool
-
 	// While eager is set, Write never blocks or fails, and keeps what the socket would not take.
 	eager   bool
 	backlog []byte
@@ -136,10 +133,7 @@ func (c *connection) writeBacklog() error {
 // another thread during an ordinary one that takes some tens of microseconds.
 func (c *connection) writeAll(p []byte) (int, error) {
 	written := 0
-	if c.holdsHead && c.stream == nil && c.socket != nil {
-		c.holdsHead = false
-		_ = c.socket.Control(func(fd uintptr) { written, _ = rawio.WriteFirst(fd, p) })
-	} else if c.stream == nil && len(p) > 0 {
+	if c.stream == nil && len(p) > 0 {
 		written = c.TryWrite(p[:min(len(p), writeBytes)])
 	}
 	for written < len(p) {

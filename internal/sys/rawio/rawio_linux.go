@@ -26,11 +26,6 @@ func Write(fd uintptr, data []byte) (int, error) {
 	return int(n), nil
 }
 
-// WriteFirst is Write for data that should share a packet with the next. The kernel holds it for up to 200 ms.
-func WriteFirst(fd uintptr, data []byte) (int, error) {
-	return unix.SendmsgN(int(fd), data, nil, nil, unix.MSG_NOSIGNAL|unix.MSG_MORE)
-}
-
 // VectorWriter writes many pieces with one call.
 type VectorWriter struct {
 	vectors []unix.Iovec

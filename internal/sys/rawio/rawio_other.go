@@ -21,9 +21,6 @@ func Arrived(fd uintptr) bool {
 // Write gives a socket as much of data as it will take.
 func Write(fd uintptr, data []byte) (int, error) { return unix.Write(int(fd), data) }
 
-// WriteFirst differs from Write only on Linux.
-func WriteFirst(fd uintptr, data []byte) (int, error) { return Write(fd, data) }
-
 // VectorWriter writes many pieces with one call.
 type VectorWriter struct{}
 
