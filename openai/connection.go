@@ -129,13 +129,9 @@ func (c *connection) writeBacklog() error {
 	return err
 }
 
-// writeAll moves the deadline at most once a second. It tries a raw write first, since Go hands the thread's work to
-// another thread during an ordinary one that takes some tens of microseconds.
+// writeAll moves the deadline at most once a second.
 func (c *connection) writeAll(p []byte) (int, error) {
 	written := 0
-	if c.stream == nil && len(p) > 0 {
-		written = c.TryWrite(p[:min(len(p), writeBytes)])
-	}
 	for written < len(p) {
 		if time.Since(c.armed) > time.Second {
 			c.armed = time.Now()

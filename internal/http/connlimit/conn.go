@@ -77,7 +77,6 @@ func (c *Conn) Write(p []byte) (int, error) {
 
 // TryWrite writes what it can without waiting, which may be nothing. A later Write reports any error.
 func (c *Conn) TryWrite(p []byte) (written int) {
-	c.answered.Store(true)
 	if stream, ok := c.Conn.(*mux.Stream); ok {
 		return stream.TryWrite(p)
 	}
