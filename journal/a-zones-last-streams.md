@@ -53,6 +53,12 @@ Both times one machine lost power after the others, by 160 and 510 ms [M]. It wa
 
 A zone is now also silent once all its machines are late, in whatever order. In the simulator such a machine is given up within 400 ms of its loss on every seed, which it was not before. The price is a zone whose machines all pause at once: see the table below.
 
+### All together
+
+Two cells then lost a zone twice more, at e24847e4, with other changes too. The last stream waited **1,626** and 616 ms, and the 1,000th from last **849** and 472. No verdict waited for a pause, and no gateway held its streams back [M]. The first loss's machines all went within 30 ms, so that run does not show what the last change gains.
+
+In the first, 930 of the worst 1,000 were resumes, and 559 of those were at one gateway. Its host withheld 37 to 54% of its CPU, and it had 3,120 moves and 705 resumes [M]. So the spread is better, but not even. Survivors with streams moved 199 to 3,120 stages in the first loss and 646 to 2,493 in the second, where a third of their streams would be 1,600. A gateway still stays with the replicas that it has drifted to, as when it leaves a slow machine [I].
+
 ## What lost
 
 | False verdicts on four seeds, with one stage a machine and with eight | Before | All late is silent (chosen) | And the longest pause, not the sum |
@@ -87,8 +93,9 @@ The very last streams were resumes at a gateway whose host withheld 47% of its C
 
 ## What stands in the way
 
-Neither full-size goal has been met, and the last change has not run on separate machines as this is written.
+None of these changes has run at full size as this is written. Two cells met both goals in one loss, and missed both in the other.
 
+- **A starved gateway.** With half of its CPU, one takes about 1.6 s for 3,000 moves and 700 resumes, and proxies still send it those.
 - **The 1,000th from last.** At full size, the median gateway had accepted half of its resumes after about 280 ms. Nine tenths had a token after 620 [M], so most gateways miss 600 ms with no starved machine. A resume waits for a witness that was asked after it came, which takes about 90 ms, and for every stage of its cell to answer.
 - **The last.** Every surviving gateway's last resume took 737 ms or more [M]. Many had begun after 700 ms, so proxies had probably moved them a second time [I]. Others had thousands of positions and no standby.
 - **Heirs on rough hosts.** In the second loss of the two cells, a healthy gateway had made its moves by 350 ms, and their tokens came until 880 [M]. Four processes of one surviving machine took over 290 streams each, and those of another 50 [M], most likely since slow machines get no standbys [I].
