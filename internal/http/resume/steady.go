@@ -33,7 +33,11 @@ func (r *record) add(now, delay time.Duration) {
 	*r = append((*r)[max(len(*r)+1-unsteadyAfter, 0):], lapse{now, delay})
 }
 
+// forget keeps a full record until its latest lapse is old. An emptied gateway has few lapses, however starved it still is.
 func (r *record) forget(now time.Duration) {
+	if len(*r) == unsteadyAfter && now-(*r)[unsteadyAfter-1].at <= lapseMemory {
+		return
+	}
 	*r = slices.DeleteFunc(*r, func(l lapse) bool { return now-l.at > lapseMemory })
 }
 

@@ -27,12 +27,14 @@ func TestAGatewayWhoseTroubleRecursGetsNoNewRequestsThoughItLooksWell(t *testing
 		happens func(a, b *fake)
 		avoided bool
 	}{
-		"three stalls":        {func(a, _ *fake) { stall(3, a) }, true},
-		"a lag that lasted":   {func(a, _ *fake) { a.lag(40 * ms); time.Sleep(3 * time.Second); a.lag(0) }, true},
-		"two stalls":          {func(a, _ *fake) { stall(2, a) }, false},
-		"one long pause":      {func(a, _ *fake) { a.freeze(); time.Sleep(5 * time.Second); a.thaw() }, false},
-		"its peer stalls too": {func(a, b *fake) { stall(1, a); stall(2, a, b) }, false},
-		"stalls of long ago":  {func(a, _ *fake) { stall(3, a); time.Sleep(lapseMemory) }, false},
+		"three stalls":             {func(a, _ *fake) { stall(3, a) }, true},
+		"a lag that lasted":        {func(a, _ *fake) { a.lag(40 * ms); time.Sleep(3 * time.Second); a.lag(0) }, true},
+		"a fourth, much later":     {func(a, _ *fake) { stall(3, a); time.Sleep(20 * time.Second); stall(1, a) }, true},
+		"three that are far apart": {func(a, _ *fake) { stall(1, a); time.Sleep(lapseMemory); stall(2, a) }, false},
+		"two stalls":               {func(a, _ *fake) { stall(2, a) }, false},
+		"one long pause":           {func(a, _ *fake) { a.freeze(); time.Sleep(5 * time.Second); a.thaw() }, false},
+		"its peer stalls too":      {func(a, b *fake) { stall(1, a); stall(2, a, b) }, false},
+		"stalls of long ago":       {func(a, _ *fake) { stall(3, a); time.Sleep(lapseMemory) }, false},
 		"it has been replaced": {func(a, _ *fake) {
 			stall(3, a)
 			a.kill()
