@@ -68,6 +68,7 @@ All entries follow, by subject.
 - [Verdicts under a crowd](verdicts-under-a-crowd.md)
 - [A whole zone's loss: streams before copies](streams-before-copies.md)
 - [What a zone's crowd of resumes costs](a-zones-crowd.md)
+- [A zone's last streams](a-zones-last-streams.md)
 - [Work on a slow machine](slow-heirs.md)
 - [Leaving a slow machine](leaving-a-slow-machine.md)
 - [Telling a frozen engine from a slow one](frozen-engines.md)
@@ -238,6 +239,7 @@ All entries follow, by subject.
 - [Checking the tests that were changed, a third time](checking-changed-tests-3.md)
 - [Checking the tests that were changed, a fourth time](checking-changed-tests-4.md)
 - [Timed in turn with release ea9b975e](in-turn-with-ea9b975e.md)
+- [Timing each interface](timing-each-interface.md)
 - [Checking the tests that were changed, a fifth time](checking-changed-tests-5.md)
 
 ## The code and the manual
@@ -247,4 +249,5 @@ All entries follow, by subject.
 - [What the redesigns deleted and added](size.md)
 - [Folders by part, and a manual by task](layout-and-manual.md)
 - [Thresholds that left the manual](thresholds-that-left-the-manual.md)
+- [A manual by reader](a-manual-by-reader.md)
 - [A newcomer's trial](newcomer.md)
