@@ -83,7 +83,7 @@ Three changes take the two bold rows. None is a new way to free a name.
 
 1. **The reaper sends eight batches at once.** Each has its own guards, as before.
 2. **A waiter gives jurors eight times as long as its last calls took,** up to 2 s, before it takes a guest's name. With the first change alone, marks outran the jurors, and most stages became guests, which doubles their claims.
-3. **A gateway's wait ends with the last stage that it knew.** If one stays away, the second's pause applies as before. `make bench-restart` does not show this, so its gain of about 1 s is by the table above.
+3. **A gateway's wait ends with the last stage that it knew.** If one stays away, the second's pause applies as before. `make bench-restart` does not show this.
 
 | `make bench-restart`, on a shared host | Stages with names, s: half / all | Guests | The members' CPU, s |
 | --- | --- | --: | --: |
@@ -93,6 +93,14 @@ Three changes take the two bold rows. None is a new way to free a name.
 | The first two, with four threads and a quarter of the collections | 7.6 / 10.9 | 1,088 | 47 |
 | **The first two** | 8.7 / 9.4; 7.8 / 9.5; 9.1 / 11.0 | 0; 0; 0 | 33; 35; 37 |
 
-More threads brought the first name 0.6 to 1.6 s sooner, and the last no sooner, so they were left out. By the two tables the tokens should be back 2 to 3.5 s sooner. **That has not run at full size.**
+More threads brought the first name 0.6 to 1.6 s sooner, and the last no sooner, so they were left out.
+| Two cells on separate machines, one run each, with other changes between them | 535591c7, before | e24847e4 |
+| --- | --: | --: |
+| The last stage had its name, s | 5.6 | 5.2 |
+| Of 16,800 streams, at gateways in the samples of seconds 5, 6 and 7 | 0; 0; 13,997 | 5,475; 16,788; 16,736 |
+| From the start until 90% of the tokens, s | 23 | 20 |
+| The last stream's wait, s | 23.1 | 18.9 |
+
+An earlier run on quieter hosts took 18 s with none of this, so only the second row is clear of the noise. By these tables the target's tokens should be back 2 to 3.5 s sooner. **That had not run at full size when this was written.**
 
 **What stands in the way.** Six seconds are the election and two leases, which only a stage's proof of its predecessor's exit would shorten. Seven are computing at nearly all cores. The rest is the cost of protecting the streams again.

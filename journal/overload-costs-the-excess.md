@@ -40,3 +40,28 @@ In `cold-restart`, every stage is killed under load. New prompts were admitted w
 The last would let one hung engine close a gateway. A limit on each stage's own rebuilds was tried on one seed, and let nearly as many prompts in as before.
 
 The guess was that new prompts took a third of the time. They took about 6%. The stages rebuild at their limit for the first seconds, and then share their cores with the streams that have gone on, and with those streams' new copies.
+
+## Short requests, profiled
+
+Three seeds of the whole workload at dcfecc4d, on a host of its own, gave **81, 87 and 82%** at 8,000 requests a second, with worst extra waits of 645, 185 and 322 ms. The first had 6% of its CPU withheld. So the goal of 90% is missed.
+
+| Of the gateway's one core, in a profile on a busy host | |
+| --- | --: |
+| Writes to clients, in the kernel: a refusal has one, and a stream of three tokens about three | 29% |
+| Refusals: their part of those writes, and their parsing | 15% |
+| Reads from clients | 8% |
+| The lock: admission, routes and tokens | 10% |
+| Collecting garbage | 6% |
+| Anything else, at most | 4% each |
+
+The core is 99% busy at 3,000 a second. So whatever 5,000 refusals cost comes out of the steps, and that is one read and one write each. On one host a write also does the receiver's half of TCP.
+
+Two tries at cheaper writes gained nothing, and were taken out. They ran in turn on another such host, shortened to 18 s, with the last phase from 11 s on.
+
+| Version | Steps at 8,000 a second, of those at 3,000 |
+| --- | --- |
+| As it is (a84995d5) | 94; 103; 95% |
+| Raw system calls for heads, endings and refusals (43129b83) | 99; 85; 101% |
+| That, and a stream's head waits in the kernel for its first token while the intake is limited (e92bf746) | 88; 96; 95% |
+
+The unchanged code meets the goal in that shortened form. Whether the host or the length makes the difference was not found.
