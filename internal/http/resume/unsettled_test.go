@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // afterQueue has a request wait in one full gateway's queue, beside another that is full. It returns how the request ends if that one is then hit.
@@ -36,4 +38,15 @@ func TestARequestThatAGatewayMayHaveAcceptedIsNotRefused(t *testing.T) {
 			})
 		})
 	}
+}
+
+// These fakes share no connection, like gateways behind a load balancer. So they cannot say that a request only waits.
+func TestKnownAQueuedRequestFailsWithAGatewayThatSharesNoConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		err := afterQueue(t, (*fake).kill)
+		if classify(err) == refused && !errors.As(err, new(*LostError)) {
+			err = nil
+		}
+		known.Fails(t, "queued-request-fails-with-its-gateway", err)
+	})
 }
