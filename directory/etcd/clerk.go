@@ -108,9 +108,7 @@ func (d *Directory) freeMarked(ctx context.Context, beats []string) error {
 	for batch := range slices.Chunk(beats, maxReaped) {
 		var frees []txn.Op
 		for _, beat := range batch {
-			token, _, _ := strings.Cut(tokenOf(beat), ".")
-			remember := txn.Put(d.keys.freed(d.keys.nameOfBeat(beat), token), heartbeat{lease: jury.RegainTime}.encode())
-			frees = append(frees, txn.Nest(txn.If(txn.Exists(beat)).Then(append(d.free(beat), remember)...)))
+			frees = append(frees, txn.Nest(txn.If(txn.Exists(beat)).Then(d.expire(beat)...)))
 		}
 		if _, err := d.pool.txn(ctx, txn.If().Then(frees...)); err != nil {
 			return err

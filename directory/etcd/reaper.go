@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"fernhollow.example/baton/directory/etcd/internal/relay"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/directory/internal/tenure"
+	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -246,7 +248,7 @@ func (d *Directory) endsOf(ctx context.Context, beats []*mvccpb.KeyValue) (*pb.T
 		switch {
 		case record == nil: // as for the key that closes the directory
 		case len(decodeBeat(beat.Value).jurors) == 0:
-			end.Success = d.free(key)
+			end.Success = d.expire(key)
 		default:
 			if end, err = d.mark(beat, record); err != nil {
 				return nil, err
@@ -255,6 +257,12 @@ func (d *Directory) endsOf(ctx context.Context, beats []*mvccpb.KeyValue) (*pb.T
 		ends = append(ends, txn.Nest(end))
 	}
 	return txn.If().Then(ends...), nil
+}
+
+// expire is free for a holder that has fallen silent. It may come back, and ask whether the name has had another since.
+func (d *Directory) expire(beat string) []txn.Op {
+	token, _, _ := strings.Cut(tokenOf(beat), ".")
+	return append(d.free(beat), txn.Put(d.keys.freed(d.keys.nameOfBeat(beat), token), heartbeat{lease: jury.RegainTime}.encode()))
 }
 
 // free deletes a name and its note, with the heartbeats that start with a key.

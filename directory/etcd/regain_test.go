@@ -87,6 +87,8 @@ func TestATradeShowsWhetherAFreedNameHadAnotherHolder(t *testing.T) {
 		first[name] = claim(name)
 		first[name].Abandon()
 	}
+	first["unmarked"] = b.claim(dir, "unmarked") // it has no jury, so the reaper frees it
+	first["unmarked"].Abandon()
 	free("left", "nobody", "silent")
 	for name, end := range others {
 		if end != nil {
@@ -96,7 +98,7 @@ func TestATradeShowsWhetherAFreedNameHadAnotherHolder(t *testing.T) {
 	free("silent")
 	for name, lost := range first {
 		b.must(lost.(tradable).Trade(t.Context()))
-		if traded := claim(name).(tradable).Traded(); traded != (name == "nobody") {
+		if traded := claim(name).(tradable).Traded(); traded != (others[name] == nil) {
 			t.Errorf("%s: the claim says %v of having followed its own", name, traded)
 		}
 	}

@@ -27,7 +27,7 @@ import (
 //	closed-all        the same, under the default prefix; a directory that begins meanwhile, under any prefix, is closed
 //	closed-doubt      a quiet.Doubt; exists while members that have resumed from their disks wait for the jurors
 //	closed-kept/NAME  as a heartbeat, with a client's id for its load; the free name is kept for that client
-//	closed-freed/NAME#TOKEN  as a heartbeat; a jury has freed the name of that claim, and nobody has had it since
+//	closed-freed/NAME#TOKEN  as a heartbeat; that claim has run out, and nobody has had the name since
 //	closed-line/LINE#TOKEN  as a heartbeat; a process's place in the line for a free name
 //	roll              a jury.Roll of the jurors from before
 //	controls          the operators' cordons and shares, with a version of their own; outlasts eras

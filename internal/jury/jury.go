@@ -42,7 +42,7 @@ import (
 const (
 	// RideOut is how long after its last renewal a lease can be extended. So no name is held for ever.
 	RideOut = 6 * time.Hour
-	// RegainTime is how long the directory remembers whose name a jury has freed, unless another takes it.
+	// RegainTime is how long the directory remembers whose lease of a name has run out, unless another takes it.
 	// It outlasts the time for which results are kept and that for which a stream then waits, together.
 	RegainTime = 90 * time.Second
 	// MaxJurors is the size of a full jury.

@@ -50,6 +50,15 @@ func (h *Holder) RegainEpoch() {
 	})
 }
 
+// Withholds reports whether a reader or an heir of a generation waits for a result of an old epoch.
+func (h *Holder) Withholds(generation uint64) bool {
+	return slices.ContainsFunc(h.bindings, func(b *binding) bool {
+		return b.generation == generation && slices.ContainsFunc(b.feeds, func(f *feed) bool {
+			return b.withholds() || h.isLast() && !f.copying && h.lacksOld(b, f)
+		})
+	})
+}
+
 func (h *Holder) eachWithResults(visit func(*binding)) {
 	for _, b := range h.bindings {
 		visit(b)

@@ -48,7 +48,7 @@ type lease struct {
 	mark    *directory.Mark
 	acks    map[uint64]bool
 	traded  bool
-	// rememberedUntil is set once its jury has freed the name.
+	// rememberedUntil is set once it has run out.
 	rememberedUntil clock.Time
 }
 
@@ -114,8 +114,13 @@ func (s *registry) reap(l *lease) {
 		s.mark(l)
 		s.reap(l)
 	default:
-		s.release(l)
+		s.expire(l)
 	}
+}
+
+func (s *registry) expire(l *lease) {
+	s.release(l)
+	l.rememberedUntil = s.world.now + jury.RegainTime
 }
 
 func (s *registry) release(l *lease) {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 
 	"fernhollow.example/baton/directory"
@@ -86,7 +85,7 @@ func (p *process) visit(invitation jury.Invitation, now clock.Time) bool {
 	}
 	if p.court.KeepsInstance(now) {
 		links := p.links
-		p.leftEpochs = append(p.leftEpochs, leftEpoch{p.lease, maps.Clone(p.guilt.bound)})
+		p.leftLeases = append(p.leftLeases, p.lease)
 		p.giveUp(p.lease, func(lost *lease) {
 			if p.world.directory.trade(lost); p.links == links { // a new instance makes its own claim
 				p.later(0, func(clock.Time) { p.claim(p.name) })
@@ -115,20 +114,13 @@ func (p *process) renewGuest(now clock.Time) {
 	}
 }
 
-// leftEpoch is a lease that a stage lost as it became a guest, with the generations that it had had a part in.
-type leftEpoch struct {
-	*lease
-	generations map[uint64]bool
-}
-
-// mayAwaitOldResultOf reports whether a stage has worked for the client under a name that then had another holder, or whose
-// directory was wiped. A result from then that nobody had accepted can be neither delivered nor computed again.
-func (c *client) mayAwaitOldResultOf(p *process) bool {
-	return !p.dead && slices.ContainsFunc(p.leftEpochs, func(left leftEpoch) bool {
-		all := c.world.directory.granted[left.Name]
-		later := all[slices.Index(all, left.lease)+1:]
-		regained := len(later) == 0 || later[0].holder == p
-		wiped := left.Epoch.Incarnation != c.world.directory.incarnation
-		return (wiped || !regained) && slices.ContainsFunc(c.generations, func(id uint64) bool { return left.generations[id] })
-	})
+// withholdsForGood reports whether a stage has a generation's result that can be neither delivered nor computed again.
+// It became a guest, and the name that it left then had another holder, or its directory was wiped.
+func (p *process) withholdsForGood(generation uint64) bool {
+	directory := &p.world.directory
+	return !p.dead && slices.ContainsFunc(p.leftLeases, func(left *lease) bool {
+		all := directory.granted[left.Name]
+		later := all[slices.Index(all, left)+1:]
+		return left.Epoch.Incarnation != directory.incarnation || len(later) > 0 && later[0].holder != p
+	}) && p.holder.Withholds(generation)
 }

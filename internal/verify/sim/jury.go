@@ -29,8 +29,7 @@ func (s *registry) acknowledge(all []directory.Acknowledgement) {
 			l.acks[id] = true
 		}
 		if jury.Frees(*l.mark, len(l.acks)) {
-			s.release(l)
-			l.rememberedUntil = s.world.now + jury.RegainTime
+			s.expire(l)
 		}
 	}
 }

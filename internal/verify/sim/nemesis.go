@@ -155,12 +155,13 @@ func (w *world) stagesWhere(fits func(*process) bool) []*process {
 // nemesis injects a run's faults. Races hide in repairs, which are short, so about half of its
 // faults lie in wait for a sign of one and strike within a few round trips of it.
 type nemesis struct {
-	world  *world
-	mode   *mode
-	faults []namedFault
-	left   int
-	ambush bool
-	undos  []func()
+	withheld []uint64 // the generations that ended while a stage withheld their result for good
+	world    *world
+	mode     *mode
+	faults   []namedFault
+	left     int
+	ambush   bool
+	undos    []func()
 	// injected counts all faults.
 	injected int
 	// current and reached are the bindings that became current, and that their holder had.
@@ -194,7 +195,10 @@ func newNemesis(w *world, m *mode) *nemesis {
 
 func (n *nemesis) watch(p *process, e *record.Event) {
 	w := n.world
-	if n.mode.flaws || e.Kind == record.Bound {
+	if e.Kind == record.Ended && slices.ContainsFunc(w.processes, func(stage *process) bool { return stage.withholdsForGood(e.Generation) }) {
+		n.withheld = append(n.withheld, e.Generation)
+	}
+	if n.mode.flaws {
 		p.guilt.note(e.Generation)
 	}
 	switch {

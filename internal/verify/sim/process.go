@@ -87,9 +87,9 @@ type process struct {
 	timedOutAt clock.Time
 	leftWith   []*process // the gateways that ran when it left
 	pauses     []span     // that have ended
-	leftEpochs []leftEpoch
-	unleased   []span // the last is from the end of its present lease
-	stopAt     point  // where it is about to pause or die
+	leftLeases []*lease   // as it became a guest
+	unleased   []span     // the last is from the end of its present lease
+	stopAt     point      // where it is about to pause or die
 	onStop     func()
 	unsent     []func() // what it had not done yet when it paused, in order
 	deferred   []func() // what has come up since, in no order

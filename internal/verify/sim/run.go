@@ -457,7 +457,7 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
 		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
 		case errors.Is(c.err, owner.ErrStalled) && (n.injected > 1 || poisoned > 1 || c.doomed()) && w.heldUpByEngines(c):
-		case errors.Is(c.err, owner.ErrStalled) && slices.ContainsFunc(w.processes, c.mayAwaitOldResultOf):
+		case errors.Is(c.err, owner.ErrStalled) && len(c.generations) > 0 && slices.Contains(n.withheld, c.generations[len(c.generations)-1]):
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0 && !w.inexact:
 		case errors.Is(c.err, owner.ErrDiverged) && w.servedWrongly(c):
 		// Poison that has failed on only one machine is not named.
