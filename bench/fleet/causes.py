@@ -1,5 +1,7 @@
 """Says what verdicts, and the streams that waited longest, waited for, from gateways' histories."""
 
+import math
+import re
 from collections import Counter, defaultdict
 from typing import NamedTuple
 
@@ -8,6 +10,7 @@ from tables import header, row, spread
 
 TOLD = 8  # streams of each event get a row of their own
 WORST = 1000
+LONG_WAIT_MS = 300
 SLACK_MS = 250  # a gateway's record of a wait begins a token earlier, on another clock
 
 
@@ -118,6 +121,33 @@ def worst_streams(events: list[Event], loaders: list[Machine], gateways: list[Ma
             told = ". ".join(f"{line.at - fault}: {line}" for line in during(wait, lines))
             stalled = loader.stalled_ms(wait.begin, wait.begin + wait.length)
             row(event, wait.length, wait.begin - fault, round(stalled), told or "No gateway has a record of it")
+
+
+def slow_stages(events: list[Event], loaders: list[Machine], gateways: list[Machine]) -> None:
+    """Sets the waits of streams that left slow stages beside those of streams that stayed on them."""
+    header("Event; Streams on slow stages, with a long gap and no other fault; Waits; Extra ms: 50% / 90% / last")
+    lines = by_stream(gateways)
+    stories = [(w, during(w, lines)) for loader in loaders for w in loader.waits if w.kind == "wait"]
+    for event in events:
+        groups = defaultdict(list)
+        for wait, story in stories:
+            if event.holds(wait.begin) and wait.length >= LONG_WAIT_MS and (way := way_off_slow(story)):
+                groups[way].append(wait.length)
+        for way, lengths in sorted(groups.items()):
+            row(event, way, len(lengths), spread(lengths, 0.5, 0.9, 1))
+
+
+def way_off_slow(story: list[Line]) -> str:
+    """An heir reads from the stage before, so it matters whether that had left."""
+    slow = {s for line in story if line.kind == "gap" for s in re.findall(r"/s(\d+) was slow", line.rest[1])}
+    turns = [line for line in story if line.kind != "gap"]
+    if not slow or any(line.kind == "resume" or line.rest[3] for line in turns):
+        return ""
+    left = {int(line.rest[0].rpartition("/s")[2]): line.at for line in reversed(turns) if line.rest[1] == "it is slow"}
+    if not left:
+        return "stayed"
+    early = any(str(stage - 1) in slow and left.get(stage - 1, math.inf) > at + SLACK_MS for stage, at in left.items())
+    return "left a stage well ahead of the slow one before it" if early else "left in order, or together"
 
 
 def kind_of(turns: list[Line]) -> str:

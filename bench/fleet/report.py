@@ -193,6 +193,7 @@ def main() -> None:
         usage(events, roles)
         causes.verdicts(events, roles["gateway"])
         causes.cuts(events, loaders)
+        causes.slow_stages(events, loaders, roles["gateway"])
         causes.worst_streams(events, loaders, roles["gateway"])
     print()
     for loader in loaders:
