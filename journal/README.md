@@ -71,6 +71,7 @@ All entries follow, by subject.
 - [A zone's last streams](a-zones-last-streams.md)
 - [Work on a slow machine](slow-heirs.md)
 - [Leaving a slow machine](leaving-a-slow-machine.md)
+- [An heir's inputs come from the slow machine too](an-heirs-inputs.md)
 - [Telling a frozen engine from a slow one](frozen-engines.md)
 
 ## Copies, memory and admission

@@ -38,11 +38,19 @@ The simulator had missed this because a squeezed machine's network stayed fast. 
 
 At 20 Mbit/s, just after a ramp, waits were 2.2 to 2.5 s both before and after. The cable was full of prompts and copies.
 
-@TWO@
+On two cells of separate machines there is one run each, on equally rough hosts. Other changes came between them too. Only waits of over 300 ms count.
+
+| Streams on slow stages after the zone's two returns, ms | Before (535591c7) | After (e24847e4) |
+| --- | --- | --- |
+| The worst that moved | 1,192; 1,892 | 498; 1,064 |
+| Nine in ten of those that left a stage well ahead of the one before it | 784; 903 | 476; 572 |
+| The worst that stayed | 647; 1,294 | 477; 544 |
+
+The 1,064 ms were two answers of 520 and 570 ms, from a machine whose host withheld 62% and which had 535 TCP timeouts in a second. The machine that was slowed on purpose cost 788 ms before and 783 after, **over the goal of 500.**
 
 ## The machine that was slowed on purpose
 
-Its row of 865 ms was not its doing. The 1,446 waits of streams on that machine were at most **434 ms**, and all had left 0.5 s after the first of them began. The row's worst began about 10 s after the machine had recovered, and no gateway has a record of it.
+At full size, its row of 865 ms was not its doing. The 1,446 waits of streams on that machine were at most **434 ms**, and all had left 0.5 s after the first of them began. The row's worst began about 10 s after the machine had recovered, and no gateway has a record of it.
 
 ## What failed
 
@@ -54,7 +62,7 @@ These were trials of one line each, in the simulator.
 
 ## What stands in the way
 
-One token is always somewhere on the route. If a slow stage has computed it, that stage answers twice: to hand back, and then to give the result to the next heir. Reading it from anywhere else would run its step twice. On these guests one answer takes 230 to 450 ms while a crowd leaves, where a token that stays takes about one such round trip.
+One token is always somewhere on the route. If a slow stage has computed it, that stage answers twice: to hand back, and then to give the result to the next heir. Reading it from anywhere else would run its step twice. On these guests one answer takes 230 to 570 ms while a crowd leaves, where a token that stays takes about one such round trip.
 
 So a move still costs its stream about one answer more than staying costs it for one token. It pays from the second token on. Sending the result with the hand-back, by way of the gateway, would save that answer. That was not built.
 

@@ -52,7 +52,7 @@ The last row also had the eager rebuilds that were taken out again. The second r
 
 On two cells of separate machines, the slow machine cost 450 ms without the second rule, and 689 with it, on other hosts. Slow survivors of a zone's loss cost 2,092 ms without it, and with it the whole loss cost 857.
 
-At full size (32408731, one run), the slow machine's event cost 865 ms, and its worst move 672. The zone's return still cost 2,604, on a machine whose host withheld 55% of its CPU. Those streams left two or three stages within 0.4 s, and had no token until 2.3 s later. An earlier stage of theirs was still on that machine. Their heirs probably had to read many inputs from it, which no rule counts. That was not traced.
+At full size (32408731, one run), the slow machine's event cost 865 ms, and its worst move 672. The zone's return still cost 2,604, on a machine whose host withheld 55% of its CPU. Those streams left two or three stages within 0.4 s, and had no token until 2.3 s later. An earlier stage of theirs was still on that machine. Their heirs had to read many inputs from it, which [a later rule](an-heirs-inputs.md) counts.
 
 ## What failed
 
