@@ -136,7 +136,7 @@ func TestAMachineWhoseHostWithholdsItsCPUGetsTimeForALongerPause(t *testing.T) {
 // Holders that serve more gateways have longer permits, which end well after witnesses have first missed their machine.
 func TestAVerdictComesAsTheLastPermitEnds(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	for _, seed := range []uint64{0, 1, 2, 3, 6, 11} { // the last two have long permits
 		file := zonedWorkload(4, faultPlan{Do: "power-loss", Target: "machine"})
 		file.Cluster.Replicas, file.Cluster.Stages, file.Cluster.Gateways, file.Cluster.Machines.Cores = 8, 4, 8, 1
 		file.Seed, file.Duration, file.Traffic[0].Streams, file.Traffic[0].GatewayZipf = file.Seed+seed, 6, 400, 0.8
