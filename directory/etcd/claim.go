@@ -66,7 +66,8 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record, keptF
 	if keptForUs {
 		isForUs = txn.Equals(kept, d.keeper)
 	}
-	claim := txn.If(txn.Missing(name), isForUs).Then(txn.Delete(kept), txn.DeleteAll(d.keys.freed(record.Name, "")),
+	claim := txn.If(txn.Missing(name), isForUs).Then(txn.Get(d.keys.freed(record.Name, string(d.keeper))),
+		txn.Delete(kept), txn.DeleteAll(d.keys.freed(record.Name, "")),
 		txn.Put(name, encodeRecord(record, era.Numbering, token, d.lease)), txn.Put(beat, heartbeat{lease: d.lease, jurors: first.Jurors}.encode()))
 	claim.Success = append(claim.Success, leaveLine(ctx)...)
 	if record.Extensible && !jury.IsGuestIn(record.Name, era.Incarnation) {
@@ -108,7 +109,7 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record, keptF
 	}
 	record.Epoch = directory.Epoch{Incarnation: era.Incarnation, Number: uint64(created) + era.Lift}
 	held := &hold{name: record.Name, era: era, beat: beat, created: created, jurors: first.Jurors, epoch: record.Epoch, numbering: era.Numbering}
-	held.traded = keptForUs
+	held.traded = keptForUs || reply.Succeeded && txn.One(reply, 0) != nil
 	return d.startLease(ctx, held, record, token, sent), nil
 }
 

@@ -266,14 +266,15 @@ func (l *lease) awaitReplacement(ctx context.Context, gone *hold) error {
 func (l *lease) Release(ctx context.Context) error { return l.release(ctx) }
 
 // Trade is Release for a holder that is about to claim the name again. For one lease, only its client can.
-// So it is too if its jury has freed the name, and nobody has had that since.
+// So it is too if the lease has run out, and nobody has had the name since.
 func (l *lease) Trade(ctx context.Context) error {
 	keys, name := l.dir.keys, l.hold.Load().name
-	keep, freed := txn.Put(keys.kept(name), l.dir.keeper), keys.freed(name, l.token)
-	if err := l.release(ctx, keep); err != nil {
+	// The proof must last for longer, since a directory that is closed or in doubt grants nothing for a while.
+	keep, proof, freed := txn.Put(keys.kept(name), l.dir.keeper), l.dir.remember(name, string(l.dir.keeper)), keys.freed(name, l.token)
+	if err := l.release(ctx, keep, proof); err != nil {
 		return err
 	}
-	if _, err := l.dir.pool.txn(ctx, txn.If(txn.Exists(freed), txn.Missing(keys.name(name))).Then(txn.Delete(freed), keep)); err != nil {
+	if _, err := l.dir.pool.txn(ctx, txn.If(txn.Exists(freed), txn.Missing(keys.name(name))).Then(txn.Delete(freed), keep, proof)); err != nil {
 		return fmt.Errorf("keep %s: %w", name, err)
 	}
 	return nil

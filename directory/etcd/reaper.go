@@ -262,7 +262,11 @@ func (d *Directory) endsOf(ctx context.Context, beats []*mvccpb.KeyValue) (*pb.T
 // expire is free for a holder that has fallen silent. It may come back, and ask whether the name has had another since.
 func (d *Directory) expire(beat string) []txn.Op {
 	token, _, _ := strings.Cut(tokenOf(beat), ".")
-	return append(d.free(beat), txn.Put(d.keys.freed(d.keys.nameOfBeat(beat), token), heartbeat{lease: jury.RegainTime}.encode()))
+	return append(d.free(beat), d.remember(d.keys.nameOfBeat(beat), token))
+}
+
+func (d *Directory) remember(name, token string) txn.Op {
+	return txn.Put(d.keys.freed(name, token), heartbeat{lease: jury.RegainTime}.encode())
 }
 
 // free deletes a name and its note, with the heartbeats that start with a key.

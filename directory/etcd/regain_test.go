@@ -98,6 +98,9 @@ func TestATradeShowsWhetherAFreedNameHadAnotherHolder(t *testing.T) {
 	free("silent")
 	for name, lost := range first {
 		b.must(lost.(tradable).Trade(t.Context()))
+		if name == "nobody" {
+			time.Sleep(2 * lease) // as a directory in doubt would make it wait, until the name is no longer kept
+		}
 		if traded := claim(name).(tradable).Traded(); traded != (others[name] == nil) {
 			t.Errorf("%s: the claim says %v of having followed its own", name, traded)
 		}

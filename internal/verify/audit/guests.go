@@ -14,22 +14,26 @@ func (t *trial) checkGuests() {
 		if o.source == nil || o.source.holder == nil {
 			continue
 		}
-		old, visit := o.lastVisit()
-		if old.process == nil {
-			continue
+		for old, visit := range o.visits {
+			t.checkVisit(i, old, visit)
 		}
-		newer, computed := t.successor(old.name, old.epoch), t.computedBefore(o.source, visit)
-		for _, b := range t.bindings {
-			stale := func(e entry) bool {
-				if e.kind != record.Accepted || int(e.origin) != i || e.at-t.slack(b.holder, newer.process) <= newer.until {
-					return false
-				}
-				end := min(e.to, computed)
-				return max(e.from, t.firstNeeded(b)) < end && t.refilled(o.source, visit, e.at+t.slack(b.holder, visit.process)) < end
+	}
+}
+
+// checkVisit checks what an origin had computed when it left a name.
+func (t *trial) checkVisit(i int, old, visit claim) {
+	o := t.origins[i]
+	newer, computed := t.successor(old.name, old.epoch), t.computedBefore(o.source, visit)
+	for _, b := range t.bindings {
+		stale := func(e entry) bool {
+			if e.kind != record.Accepted || int(e.origin) != i || e.at-t.slack(b.holder, newer.process) <= newer.until {
+				return false
 			}
-			if at := slices.IndexFunc(b.entries, stale); at >= 0 {
-				t.fail(NoOldEpoch, "%v took %v, which %s had computed under epoch %v, after epoch %v was granted", b, b.entries[at].span(), old.name, old.epoch, newer.epoch)
-			}
+			end := min(e.to, computed)
+			return max(e.from, t.firstNeeded(b)) < end && t.refilled(o.source, visit, e.at+t.slack(b.holder, visit.process)) < end
+		}
+		if at := slices.IndexFunc(b.entries, stale); at >= 0 {
+			t.fail(NoOldEpoch, "%v took %v, which %s had computed under epoch %v, after epoch %v was granted", b, b.entries[at].span(), old.name, old.epoch, newer.epoch)
 		}
 	}
 }
@@ -60,17 +64,18 @@ func (t *trial) refilled(source *binding, visit claim, by clock.Time) (end int32
 	return end
 }
 
-// lastVisit returns the claim by which a sender last became a guest, and that of the name which it left then.
-// Under a real name it counts only if it had lost its lease, and so made the guest's name up.
-func (o origin) lastVisit() (old, visit claim) {
-	claims := o.source.holder.claims
+// visits yields each name that a sender has left, with the claim by which it then became a guest.
+// One from which it has returned counts only if it had lost its lease, and so made the guest's name up.
+func (o origin) visits(yield func(old, visit claim) bool) {
+	claims, returned := o.source.holder.claims, false
 	own := slices.IndexFunc(claims, func(cl claim) bool { return cl.name == o.name && cl.epoch == o.epoch })
 	for i := own; i > 0 && claims[i-1].instance == claims[own].instance; i-- {
-		if old, visit = claims[i-1], claims[i]; !isGuest(old.name) && isGuest(visit.name) && (isGuest(o.name) || visit.epoch.Number == 0) {
-			return old, visit
+		old, visit := claims[i-1], claims[i]
+		returned = returned || !isGuest(visit.name)
+		if !isGuest(old.name) && isGuest(visit.name) && (!returned || visit.epoch.Number == 0) && !yield(old, visit) {
+			return
 		}
 	}
-	return claim{}, claim{}
 }
 
 func isGuest(name string) bool { return jury.RealName(name) != name }

@@ -83,7 +83,7 @@ func (s *registry) grant(p *process, granted directory.Record) *lease {
 			w.problem("%v %s: %s of %v", p, twoHolders, l.Name, old.holder)
 		}
 	}
-	l.traded = s.kept[l.Name].holder == p && w.now < s.kept[l.Name].until
+	l.traded = s.kept[l.Name].holder == p && w.now < s.kept[l.Name].until-w.lease+jury.RegainTime
 	delete(s.kept, l.Name)
 	s.leases[l.Name], s.granted[l.Name] = l, append(s.granted[l.Name], l)
 	s.changed()
