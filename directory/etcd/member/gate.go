@@ -19,6 +19,7 @@ const maxCalls, maxBatches = 3, 2
 // Go has no priorities, so a thousand handshakes or listings would each take a turn before every
 // step of Raft. The gate lets them start one at a time, and only when a thread has nothing else to
 // do. Renewals do not pass it. What waits costs no CPU, and leaves its line when its client gives up.
+// On a member that is kept from its cores, a [brake] also spaces the work out.
 type gate struct {
 	// Each kind of work has a line, so that a crowd of one kind holds up no other.
 	handshakes, glances, calls, claims line
@@ -26,6 +27,8 @@ type gate struct {
 	observerHandshakes, observerCalls line
 	// Handshakes with no pass, of gRPC and of the rest.
 	strangeHandshakes, strangeRenewals line
+
+	brake brake
 
 	mu    sync.Mutex
 	alarm *clock.Alarm
@@ -58,6 +61,9 @@ func (g *gate) enter(ctx context.Context, l line) error {
 	case l <- struct{}{}:
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+	if l != g.observerHandshakes && l != g.observerCalls {
+		g.brake.await()
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()

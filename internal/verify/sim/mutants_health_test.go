@@ -19,7 +19,7 @@ var healthMutants = []policyMutant{
 	{"a silent zone is judged whole", "TestASilentZonesIdleHoldersAreJudgedBeforeAnyResumeComes", []patch{
 		{"gateway/health/witnesses.go", " || h.InSilentZone()", ""},
 	}},
-	{"an idle holder's permit shrinks", "TestZoneThatKeepsFailingIsTrustedLaterEachTime", []patch{
+	{"an idle holder's permit shrinks", "TestAnIdleStagesLossIsFoundSoonAfterAHiccup", []patch{
 		{"gateway/health/silence.go", "d.reviewPermit(h)", ""},
 	}},
 	{"streams before copies", "TestStreamsGoOnBeforeTheirStandbysAreMadeAgain", []patch{
@@ -125,7 +125,7 @@ var healthMutants = []policyMutant{
 	{"more dials for a lossy machine", "TestLossyMachineThatCannotBeLeftSeldomLosesItsWork", []patch{
 		{"gateway/health/loss.go", "m.loss.missesNeeded()-silent", "-silent"},
 	}},
-	{"stalls", "TestMachinesPauseWithinAPermitCostsItNoWork", []patch{
+	{"stalls", "TestAPollsTimeDoesNotRunWhileItsGatewayStalls", []patch{
 		{"gateway/health/waits.go", "case h.unanswered < d.answerTime(h) && ", "case false && "},
 	}},
 	{"a machine's first heartbeats", "TestASilentMachineIsGivenUpLittleOverAPermitLater", []patch{
@@ -155,11 +155,11 @@ var healthMutants = []policyMutant{
 	{"a witness is asked again", "TestAWitnessIsAskedAgainAboutAStageThatItReached", []patch{
 		{"gateway/health/witnesses.go", "if now-q.askedAt < permit+q.askedAt-q.openedAt {", "if true {"},
 	}},
-	{"the queue at an heir", "TestStreamsLeaveASlowHeirAtThePaceOfItsPeers", []patch{
+	{"the queue at an heir", "TestNoStreamStopsToWaitForASlowHoldersExports", []patch{
 		{"gateway/steer/moves.go", "min(max(staying, shortWait), maxMovedRebuild)", "staying+time.Hour"},
 	}},
-	{"a mean of withheld CPU", "TestABusyMachineWhoseHostWithholdsMostOfItsCPUIsLeft", []patch{
-		{"gateway/health/health.go", "d.judgeWithheld(h, now)", ""},
+	{"a mean of withheld CPU", "TestABusyMachineThatIsStoppedBrieflyForHalfOfTheTimeIsLeft", []patch{
+		{"gateway/health/withheld.go", "m.withheld.share > mostWithheld", "false"},
 	}},
 	{"busy is not sick", "TestMachineThatIsBusyWithItsOwnWorkKeepsIt", []patch{
 		{"gateway/health/slow.go", "used += other.Report.CPU.Used", ""},

@@ -61,6 +61,27 @@ func TestPausesOfAStageAndItsGatewayDoNotAddUp(t *testing.T) {
 	s.expectNoEviction()
 }
 
+// The stage's pause is longer than a permit, but the gateway could have heard an answer for less than that.
+func TestAPollsTimeDoesNotRunWhileItsGatewayStalls(t *testing.T) {
+	const stall = 70 * time.Millisecond
+	evictions := 0
+	for short := time.Millisecond; short < 12*time.Millisecond; short += 4 * time.Millisecond {
+		for phase := time.Duration(0); phase < 60*time.Millisecond; phase += 2 * time.Millisecond { // of the heartbeat
+			s := newScript(t, replicas(2), func(s *setup) { s.hosts, s.cost, s.maxPositions = 1, time.Millisecond, 2000 })
+			c := s.request(10, 1000)
+			s.runFor(300*time.Millisecond + phase)
+			s.freezeFor(s.at(c, 1), betweenTurns, s.permit-short+stall/2)
+			s.runFor(s.permit - short)
+			s.after(stall, s.freeze(s.gateway(), betweenTurns, false))
+			s.runFor(400 * time.Millisecond)
+			evictions += int(s.gateway().owner.Stats().Evictions)
+		}
+	}
+	if measured(t, "%d evictions", evictions); evictions > 0 {
+		t.Error("want none")
+	}
+}
+
 // Hiccups come one after another, in the clusters and loads that seeds draw.
 func TestSeededHiccupsRedoNoStep(t *testing.T) {
 	t.Parallel()
@@ -96,4 +117,28 @@ func pauseMachine(w *world, victim *process) func() {
 		}
 	}
 	return nil
+}
+
+// The idle stage last reported during a hiccup, and its busy neighbour has shown since that this is over.
+func TestAnIdleStagesLossIsFoundSoonAfterAHiccup(t *testing.T) {
+	s := newScript(t, replicas(4), oneStage, func(s *setup) { s.hosts, s.maxPositions, s.lease = 2, 20000, longLease })
+	heal := raise(&s.network.lag, 100*time.Millisecond)
+	for range 8 {
+		s.newClient(0, 10, 8)
+	}
+	s.awaitClients()
+	heal()
+	busy := s.at(s.request(10, 10000), 0)
+	s.runFor(5 * time.Second)
+	s.freezeFor(s.pick(func(p *process) bool { return p.holder != nil && p != busy && p.info.Host == busy.info.Host }), betweenTurns, time.Minute)
+	began, before := s.now, len(s.clients)
+	for range 12 {
+		s.newClient(0, 10, 1)
+	}
+	for _, c := range s.clients[before:] {
+		s.await("its end", func() bool { return c.done })
+	}
+	measured(t, "new requests took %v", s.now-began)
+	s.expect(s.gateway().owner.Stats().Evictions == 1, "none of them met the frozen stage")
+	s.expect(s.now-began < 400*time.Millisecond, "want at most 400 ms")
 }
