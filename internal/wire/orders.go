@@ -37,8 +37,10 @@ func (m *Permit) fields(c *codec.Codec) {
 	c.Duration(&m.ReportEvery)
 	c.Count(&m.CopyLag)
 	c.Bool(&m.Refusing)
-	c.Count(&m.Reach)
-	c.Bool(&m.Poll)
+	borrows := m.Reach > 0 // seldom, and every heartbeat carries a permit
+	if c.Flags(&m.Poll, &borrows); borrows {
+		c.Count(&m.Reach)
+	}
 }
 
 // Role is what a binding does.
