@@ -122,6 +122,7 @@ func readStream(response *http.Response, want int, onEvent func()) (string, erro
 	var text strings.Builder
 	var event struct {
 		Choices []struct{ Text string }
+		Error   struct{ Message string }
 		Usage   struct {
 			Tokens int `json:"completion_tokens"`
 		}
@@ -132,6 +133,9 @@ func readStream(response *http.Response, want int, onEvent func()) (string, erro
 			text.WriteString(event.Choices[0].Text)
 			onEvent()
 		}
+	}
+	if event.Error.Message != "" {
+		return "", fmt.Errorf("a reply failed: %s", event.Error.Message)
 	}
 	if event.Usage.Tokens != want {
 		return "", fmt.Errorf("a reply has %d tokens, want %d", event.Usage.Tokens, want)
