@@ -262,6 +262,27 @@ func TestKnownACellLosesItsGatewaysWithNoDirectory(t *testing.T) {
 	s.expect(redone == 0, "measured: %d steps ran twice", redone)
 }
 
+// The resumes come once the stages are guests, which may not deliver what they computed under their old names.
+func TestKnownResumesAreLateInACellThatLostItsGatewaysWithNoDirectory(t *testing.T) {
+	s := newCells(t, func(s *setup) { s.replicas, s.cellSize = 64, cells.Size{Stages: 64, Peers: 32, Gateways: 3} })
+	lost := s.gatewaysOf(1)
+	s.directory.outage()
+	s.runFor(3 * time.Second)
+	for _, c := range s.crowd(20, 400) {
+		if slices.Contains(lost, c.stream.gateway) {
+			c.hangUp(time.Hour)
+			s.after(3*time.Second, c.connect)
+		}
+	}
+	for _, gateway := range lost {
+		gateway.die(false)
+	}
+	s.awaitClients()
+	known.Fails(t, "cell-loses-its-jury", atMost("streams that failed", countFailed(s.clients), 0))
+	redone := s.finish().RedoneSteps
+	s.expect(redone == 0, "measured: %d steps ran twice", redone)
+}
+
 // Only a gateway that has had a lease under its present instance, or that is starting, invites itself.
 func TestKnownTheDirectoryGoesJustAsAGatewayStartsAnew(t *testing.T) {
 	t.Parallel()
