@@ -279,8 +279,8 @@ func TestKnownResumesAreLateInACellThatLostItsGatewaysWithNoDirectory(t *testing
 	}
 	s.awaitClients()
 	known.Fails(t, "cell-loses-its-jury", atMost("streams that failed", countFailed(s.clients), 0))
-	redone := s.finish().RedoneSteps
-	s.expect(redone == 0, "measured: %d steps ran twice", redone)
+	s.expect(s.stepsAgain() == 0, "measured: %d steps ran twice", s.stepsAgain())
+	s.verdict()
 }
 
 // Only a gateway that has had a lease under its present instance, or that is starting, invites itself.
