@@ -113,6 +113,8 @@ The goal of 800 is missed at 15%, and such a gateway still refuses 20 to 70 new 
 
 ## What stands in the way
 
+[Moves that pay](moves-that-pay.md) has the later rules and figures.
+
 - **A starved gateway pays for each stream that leaves it,** so 2,500 take seconds. If it falls silent meanwhile, they become a crowd.
 - **A short stall can move streams** that would have been served again at once.
 - A pool without shared connections, such as the Go client's, sees lost packets only as the gateway tells of them.

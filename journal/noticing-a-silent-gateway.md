@@ -36,3 +36,5 @@ At full size, proxies took thousands of streams for silence with no fault, and t
 - One proxy took a quarter, from 48 gateways. Its host withheld 36%, and it resent 1,300 packets a second. So a proxy does take its own network's delays for its gateways' silence, while any other gateway still answers.
 
 A machine that has missed both knocks of a tick and then answered is now judged by its pulse alone for 30 s. If it is really lost in that time, its streams wait 350 to 400 ms, and not 200. Of the logged streams, 38%, 87% and 44% in three stretches were taken within 30 s of an earlier cut by the same proxy at the same gateway. Shorter misses count too, and were not logged. This has run only against a fake clock, and a machine's first long stop still looks like its loss.
+
+[Moves that pay](moves-that-pay.md) goes on from here.
