@@ -242,6 +242,7 @@ All entries follow, by subject.
 - [Timed in turn with release ea9b975e](in-turn-with-ea9b975e.md)
 - [Timing each interface](timing-each-interface.md)
 - [Checking the tests that were changed, a fifth time](checking-changed-tests-5.md)
+- [Checking the tests that were changed, a sixth time](checking-changed-tests-6.md)
 
 ## The code and the manual
 
