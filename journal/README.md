@@ -157,6 +157,7 @@ All entries follow, by subject.
 - [Retries name their cell](retries-name-their-cell.md)
 - [Noticing a silent gateway](noticing-a-silent-gateway.md)
 - [A slow gateway](a-slow-gateway.md)
+- [Moves that pay](moves-that-pay.md)
 - [Telling a cursor's age when wall clocks differ](wall-clocks.md)
 
 ## Models and engines
