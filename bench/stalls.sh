@@ -5,6 +5,7 @@
 #   proxy     the proxy loses the packets of a random half to five sixths of them, about every 3 s
 # Most stalls last 150 to 300 ms, and one in six up to 600.
 set -eu
+[[ ${1:-} =~ ^(gateways|proxy)$ ]] || { echo "usage: $0 gateways|proxy" >&2; exit 2; }
 [ -n "${OWN_NETWORK:-}" ] || OWN_NETWORK=1 exec unshare --net "$0" "$@"
 # shellcheck source=bench/lib.sh
 . "$(dirname "$0")/lib.sh"
