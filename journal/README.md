@@ -157,6 +157,7 @@ All entries follow, by subject.
 - [Retries name their cell](retries-name-their-cell.md)
 - [Noticing a silent gateway](noticing-a-silent-gateway.md)
 - [A slow gateway](a-slow-gateway.md)
+- [Moves that pay](moves-that-pay.md)
 - [Telling a cursor's age when wall clocks differ](wall-clocks.md)
 
 ## Models and engines
@@ -242,6 +243,7 @@ All entries follow, by subject.
 - [Timed in turn with release ea9b975e](in-turn-with-ea9b975e.md)
 - [Timing each interface](timing-each-interface.md)
 - [Checking the tests that were changed, a fifth time](checking-changed-tests-5.md)
+- [Checking the tests that were changed, a sixth time](checking-changed-tests-6.md)
 
 ## The code and the manual
 
