@@ -33,3 +33,21 @@ These three still survive:
 - **A mean of withheld CPU.** In 16 runs, with 40% to 60% withheld, the machine was left or kept much as without that verdict. The mean itself also lengthens the pause that a machine is allowed.
 
 **The safety mutant "one export"** had needed two patches. Neither safeguard is redundant: one bounds the memory of exports, and the other is the pacing of a thin link, which only happens to skip what was sent. The simulator now reports a second export itself, so the mutant removes the first alone.
+
+## The second whole run
+
+Two thirds of a mutant's build was the simulator's other tests. The runner now names those `_`, which the compiler checks and does not compile. The 14 mutants of epochs and heirs have moved to those of safety, and so into CI.
+
+All of the policy's 403 were run, in three parts as the code moved on. Eleven had survived. None of the rules turned out to be needless.
+
+| Mutant | What catches it now |
+| --- | --- |
+| Stalls | A gateway that stalls as a stage's pause ends: no eviction in 90 runs, and 12 without the wait. With no such stall the wait is worth about 4 ms, so deleting it would gain no more |
+| A mean of withheld CPU | Even stops of 15 ms, for half of the time. All 104 stages leave, and none without the verdict. With uneven stops the machine was left in 18 of 32 runs, against 12 |
+| A return takes kept results over; a holder that passed nothing on; an idle holder's permit shrinks | Each has a new script. Later rules had come to cover the old one's case |
+| Rebuilds are offered again; another gateway that ends a cut | The script also runs with less memory, or with streams that cannot be sent away |
+| A suspect waits for its copies; witnesses are asked again ahead of time | More seeds, since the chosen ones had moved. The first needs its rule in 40 seeds of 500 |
+| The queue at an heir | Another test |
+| A held export of a spoilt state | Its test had failed, but printed no figure |
+
+**A wrong guess:** that the wait for a poll matters for pauses shorter than a permit. Three sweeps of those, with up to six machines and permits of 1 s, showed no difference at all.

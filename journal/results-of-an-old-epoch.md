@@ -128,15 +128,23 @@ No seed of 4,000 of `MODE=juries` from 5000000 breaks a promise, or fails a stre
 | Fail every stream whose stage's name was freed | It had been tried: 25 of 4,000 seeds of `MODE=juries` failed a stream, mostly for a split of seconds with no successor |
 | Deliver once the stage holds the name again, whoever had it in between | Argued. It needs no new key, and no process has a newer epoch by then. But the result is still from before another holder's epoch |
 | Read the name's history from etcd | The members keep only seconds of it |
-| The directory remembers whose name a jury has freed | Chosen |
+| The directory remembers whose lease of a name has run out | Chosen |
 
-**The rule.** The write that frees a marked name leaves `closed-freed/NAME#TOKEN`. Any claim of the name deletes that, so does a new incarnation, and the reaper does after 90 s. A guest whose own token is still there trades the name as if its record were, and delivers. Otherwise the stream fails as `stalled`, as it does while the directory is away. Giving up, its cause `Fenced` and the record of a failed call are deleted.
+**The rule.** The write that frees a silent holder's name leaves `closed-freed/NAME#TOKEN`. Any claim of the name deletes that, so does a new incarnation, and the reaper does after 90 s. A guest whose own token is still there trades the name as if its record were, and delivers. Otherwise the stream fails as `stalled`, as it does while the directory is away. Giving up, its cause `Fenced` and the record of a failed call are deleted.
 
-**Figures.** In 2,000 seeds of `MODE=juries` from 5000000, three fail a stream for this. One had a successor, and two had a wiped directory, which can prove nothing. The simulator excuses a stalled stream only in those two cases, and only if that stage had worked for it before.
+**Figures.** In 2,000 seeds of `MODE=juries` from 5000000, three fail a stream for this. One had a successor, and two had a wiped directory, which can prove nothing. The simulator excuses a stalled stream only in those two cases, and only if that stage withholds its result as it ends.
+
+**What went wrong.**
+
+- The key was at first written only for a name that a jury had freed. A stage that had no jury yet could prove nothing (seed 1599 of `MODE=cells`).
+- The proof lasted only for the one lease in which a traded name is kept. A directory that is closed or in doubt grants nothing for longer (seed 6001284 of `MODE=juries`). A trade now leaves such a key too.
+- The simulator's excuse at first asked only whether the stage had ever worked for the stream. A model tester found that too wide, and the second of these seeds showed once it was narrow.
 
 **What is left.**
 
 - A stream whose stage knows of a successor still waits its 30 s. To fail it sooner would need a message, and the stage would have to keep the result for a resume all the same.
+- The loss of one cell's gateways in an outage makes guests of its stages, so it can fail streams too, though most gateways live. In the case `cell-loses-its-jury`, 44 of 45 streams completed on nine cores, and none in two runs on four saturated ones. ea9b975e completed all 45 on nine. A last stage could leave its unread tokens with a live gateway before its lease ends. That was not built.
+- The audit follows a result through one takeover, and not two. With two, only a script's own count catches the mutant "but only those of its last name".
 - A process of ea9b975e does not delete the key. If one takes the name and drains within those 90 s, the guest misses that holder. It has the newest epoch when it delivers.
 
 **The audit was wrong in both directions.** It did not look at results that came under the real name again. And it took for old what a guest had computed under its made-up name, once it had a guest's name from the directory (seed 91302540 of `MODE=juries`, on 298d1883). It now goes by the claim with which the stage left its real name.

@@ -237,10 +237,11 @@ func TestAGuestDeliversItsOldResultsIfNobodyTookItsFreedName(t *testing.T) {
 	}
 }
 
-// In odd seeds the successors have left again, so the guests get their names back.
+// In odd seeds the successors have left again, so the guests get their names back. In half of those they then lose
+// and regain them once more, which proves nothing of the first time.
 func TestAStreamFailsAndRepeatsNoStepIfItsGuestsNameHadASuccessor(t *testing.T) {
 	t.Parallel()
-	var failed [2]int
+	var failed [4]int
 	for seed := range uint64(16) {
 		s := withJuries(t, seed, 3, replicas(1))
 		c := s.resumeAtGuestsWithFreedNames(func(stages []*process) {
@@ -251,11 +252,14 @@ func TestAStreamFailsAndRepeatsNoStepIfItsGuestsNameHadASuccessor(t *testing.T) 
 					s.await("its exit", func() bool { return rival.dead })
 				}
 			}
+			if seed%4 == 3 {
+				s.after(6*time.Second, func() { s.after(6*time.Second, s.partFrom(append(stages, s.clients[0].via)...)) })
+			}
 		})
 		measured(t, "seed %d: the stream ended with %v", seed, c.err)
 		s.expect(s.stepsAgain() == 0, "seed %d: %d steps ran again", seed, s.stepsAgain())
 		s.verdict()
-		failed[seed%2] += countFailed(s.clients)
+		failed[seed%4] += countFailed(s.clients)
 	}
 	if slices.Contains(failed[:], 0) {
 		t.Errorf("%v streams had a result that nobody had accepted, want some of each kind", failed)

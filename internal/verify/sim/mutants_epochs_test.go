@@ -33,6 +33,9 @@ var epochMutants = []struct {
 	{"also if its jury had freed that", "TestAGuestDeliversItsOldResultsIfNobodyTookItsFreedName", "made no progress", []patch{
 		{"jury/jury.go", "RegainTime = 90", "RegainTime = 0"},
 	}},
+	{"but only those of its last name", "TestAStreamFailsAndRepeatsNoStepIfItsGuestsNameHadASuccessor", "want some of each kind", []patch{
+		{"stage/holder/epochs.go", "lost: min(b.oldEnd(), end)", "lost: 0"},
+	}},
 	{"results on their way are thrown away", "TestAResultThatIsStillOnItsWayDoesNotOutlastItsEpoch", audit.NoOldEpoch, []patch{
 		{"jury/guests.go", "c.links.Disown()", ""},
 	}},
