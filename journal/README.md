@@ -106,6 +106,7 @@ All entries follow, by subject.
 - [Standbys that keep level with a device](level-standbys.md)
 - [A kill in a long prompt](a-kill-in-a-long-prompt.md)
 - [What real sizes still miss](what-real-sizes-still-miss.md)
+- [Real sizes, goal by goal](real-sizes-goal-by-goal.md)
 - [Real sizes on separate machines](real-sizes-on-machines.md)
 - [The cost of a byte](cost-of-a-byte.md)
 - [A stream that waits after a loss keeps its place in line](a-victims-place-in-line.md)

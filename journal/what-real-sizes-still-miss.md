@@ -1,6 +1,6 @@
 # What real sizes still miss
 
-Each figure is one run on 32 quiet cores, with a new seed and a shortened workload, unless it says otherwise.
+Each figure is one run on 32 quiet cores, with a new seed and a shortened workload, unless it says otherwise. [Later figures](real-sizes-goal-by-goal.md) have three seeds.
 
 ## `real-bytes`: two goals that pull against each other
 
