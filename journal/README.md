@@ -41,6 +41,7 @@ All entries follow, by subject.
 - [A resume goes forward](a-resume-goes-forward.md)
 - [A binding's named states, and the fresh seeds after them](a-bindings-states.md)
 - [Several tokens in a pass](several-tokens-a-pass.md)
+- [The goals of the GGUF engine, one by one](goals-of-gguf.md)
 - [Keeping an inexact model's notes at the first stage](notes-at-the-first-stage.md)
 - [Evidence of an exit, and handshakes that cannot be relayed](evidence-of-exit.md)
 - [The data plane: one system call each way, and nothing held while idle](data-plane.md)
@@ -192,6 +193,7 @@ All entries follow, by subject.
 - [The Helm chart](helm-chart.md)
 - [Traces by OpenTelemetry, and counting tokens](telemetry.md)
 - [Showing where the time goes](timesheets.md)
+- [The goals of a fleet that balances itself, one by one](goals-of-the-fleet.md)
 
 ## Checking the promises
 

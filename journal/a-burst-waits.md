@@ -62,6 +62,19 @@ SmolLM2 ran on a host with a load of 40 to 120:
 
 A closed loop whose prompts take over about 12 s in all is still refused, and needs a longer `--queue-time`.
 
+## Are the last refusals right?
+
+`gguf/bench/burst.sh` sent guidellm's 16 clients directly to a gateway, with prompts of 256 tokens, replies of 64 and the default wait. Each fleet was `up` with SmolLM2-135M, on four cores of a busy host. These are single runs of 30 s.
+
+| Engine | Priority | Answers | Refusals | The latest first token |
+| --- | --- | --: | --: | --: |
+| `baton-gguf` | Normal | 87 | 0 | 6.6 s |
+| `baton-gguf` | Lowest | 76 | 0 | 6.0 s |
+| PyTorch | Normal | 16 | 17 | 9.1 s |
+| PyTorch | Lowest | 0 | 225 | None ended |
+
+The PyTorch fleet admitted prompts until the last waited 9.1 s, against a limit of 10. So the estimate was right, and the next ones would have passed the limit. It ends one request in 2 s, so a place seldom frees within the 2.5 s in which a client must have its answer. That leaves a refusal, or a longer `--queue-time`. Admission was not changed.
+
 ## What it costs
 
 `overload.json`, cut to 65 s with no fault, ran once each way, side by side on eight cores each. Cells are the slowest 1% of first tokens, and then of extra waits, in ms.

@@ -37,6 +37,33 @@ With a model that costs nothing, `BenchmarkStepAtPosition` took 156 µs a token 
 
 The table was measured before that bound, and should be measured again. The only later run of the 1.7B model's kill was at the lowest priority under a load average of over 100, and paused 0.70, 0.68 and 1.53 s.
 
+## A kill cost over a second, and wrong drafts cost too much
+
+A quiet machine then ran every case. Two goals were missed: the 1.7B model's kills paused 0.25 to 1.3 s, and its eight unguessable streams had 0.91. The 135M model's had 1.14, which showed how noisy that case is.
+
+**The kill.** The tokens' times showed a pass of 0.3 to 0.55 s before any fault. A stream pays for drafts three times: in the pass that is lost, in the rebuild of the drafts that it had accepted, and in the next pass. And the bound of 250 ms was for each stage, though I had meant it for the pass. These are the longest pauses, with one thread for each stage, on a busy host.
+
+| | Kills | Pauses |
+| --- | --: | --- |
+| Before | 4 | 0.39 to 1.31 s |
+| No drafts at all | 6 | 0.48 to 0.65 s |
+| 250 ms for the whole pass | 12 | 0.35 to 0.95 s |
+| With the price below too, in the benchmark | 6 | 0.39 to 0.63 s |
+
+**The price.** I took the 0.92 for noise, until the benchmark counted drafts: with eight streams only 16 to 33% were kept. The scheduler's cost of a position was 0.2 to 1.0 ms for the 135M model, and 0.6 to 5.5 ms for the 1.7B. Their long prompts give 1.3 and 9 ms. A line through calls of nearly one size has little slope, and the first stage does not see the last one's sampling. The warm-up's pace was as low. A draft is now priced at three times that cost.
+
+| Eight unguessable streams | Drafts in 100 tokens | Kept | Speed against no drafts, as the mean of each set of pairs |
+| --- | --: | --: | --- |
+| 135M, before | 7 to 10 | 16 to 23% | 0.99, 0.94, 0.82 (10, 5 and 5 pairs) |
+| 135M, now | 2 to 6 | 36 to 47% | 0.93, 0.81, 0.92 (15 each); 1.02, 0.99 (30 each) |
+| 1.7B, before | 4 to 7 | 20 to 33% | 1.10, 0.98 (5 each) |
+| 1.7B, now | 3 | 41 to 48% | 0.98, 1.02 (15 each) |
+| 135M, no drafts on either side | 0 | | 0.97, 1.06 (30 each) |
+
+So the counts have improved, and the times cannot show it. The set with 0.81 had 29 wrong drafts in 2,880 tokens, which could cost 1%. With this price, a lone 1.7B stream that quotes was 3.2 times as fast as with no drafts, and one that edits 1.8 times. On other prompts before, they were 1.8 and 2.3.
+
+I tried to judge the goal by counts, with each wrong draft priced as a whole token. That gave a lone stream 0.78 where it lost nothing, so the benchmark still goes by the median of its pairs, and can fail by chance.
+
 ## What the simulator found
 
 `make sim MODE=drafts` runs the other modes with replies that can be guessed. About 8% of its steps are kept drafts. Its engine notices by itself if it is asked to compute a position again that it has just truncated.
@@ -46,9 +73,11 @@ The table was measured before that bound, and should be measured again. The only
 
 One more came from reading the sampler. A draft of the end-of-text token would be accepted, and a grammar has no token to give after it, which would have failed the request. Drafts now stop before such a token.
 
-Five mutants remove the safeguards, and each is caught within 50 seeds. With only the resume point removed, the seal still gave it, and that mutant took 16,949 seeds.
+Five mutants remove the safeguards, and each is caught within 50 seeds. With only the resume point removed, the seal still gave it, and that mutant took 16,949 seeds. No pair of faults at two stages showed it either, in 108 scripts, so `TestAnHeirRebuildsAcceptedDraftsThatItsReaderHasForgotten` sets that state up directly.
 
-**Not of drafts.** With poison and a crowd that shares a prefix, innocent requests fail in 18 of 900 seeds on the plain model. On the guessable one, that is 38 with drafts off and 31 with them on. The mode leaves that mix out; see [shared-prefixes.md](shared-prefixes.md). In seed 40337, a resume failed for the conviction of a machine that had only declined its `Bind`.
+**A stage that becomes a guest must drop its drafts,** since it may deliver nothing of its old epoch. In seed 91600424 the simulator's engine took that for a right draft that ran again. Its streams go on as resumes, and what lies before a known token is a rebuild, so the audit found no fault. The engine's check now leaves out drafts from before a guest's name. `TestStreamsWithDraftsGoOnWhenTheirStagesBecomeGuests` has the case.
+
+**Not of drafts.** With poison and a crowd that shares a prefix, innocent requests fail in 18 of 900 seeds on the plain model. On the guessable one, that is 38 with drafts off and 31 with them on. The mode leaves that mix out; see [shared-prefixes.md](shared-prefixes.md). In seed 40337, a resume failed for the conviction of a machine that had only declined its `Bind`. Such a machine is now struck from those that the answer rests on.
 
 ## Not built
 
