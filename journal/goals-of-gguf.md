@@ -29,3 +29,4 @@ Ratios are baton's speed over llama.cpp's, for the 135M model and then the 1.7B.
 - One mirror of the Hub could not list a commit's files, so the four that the conversion needs are fetched by name.
 - The quiet machine built everything with `make bench-llama-cpp` in under four minutes, and ran every case, seven at a time. A second visit, for 41b520a9, ran out of time in its build.
 - One run in a single command, at the lowest priority under a load of about 90, stopped at the 1.7B model's 32 streams. Two of baton's replies ended short. The client did not yet print a stream's error, so the cause is unknown. `llama-server` was pausing for 10 s there, so the limit of 30 s with no progress is a guess. That case passed when it was run again on a calmer host.
+- A second such run passed that point, and was stopped for lack of time. So **no run in a single command has reached its end.** On shared cores llama.cpp was several times slower than on quiet ones.
