@@ -208,6 +208,7 @@ All entries follow, by subject.
 - [The scenes that broke promises](three-scenes.md)
 - [Checking the tests that a redesign changed](checking-changed-tests.md)
 - [Tests on a busy machine](tests-on-a-busy-machine.md)
+- [Four scripted tests that turn on their seeds](tests-that-turn-on-a-seed.md)
 - [The fifth check of the promises](promise-check-5.md)
 - [The sixth check of the promises](promise-check-6.md)
 - [The seventh check of the promises](promise-check-7.md)
