@@ -25,7 +25,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 | How rare interleavings are tested | [The simulator](simulator.md) |
 | How a step that ran twice would be noticed | [The record and its checker](checker.md) |
 | What a step costs, and why | [The cost of a step](cost-of-a-step.md) |
-| What limits 2,000 stages and 100,000 streams | [Where the time goes at full size](where-the-time-goes-3.md) |
+| What limits 2,000 stages and 100,000 streams | [Where the time goes at full size](where-the-time-goes-4.md) |
 
 All entries follow, by subject.
 
@@ -236,6 +236,7 @@ All entries follow, by subject.
 - [Where the time goes at full size: release ea9b975e](where-the-time-goes-ea9b975e.md)
 - [Where the time goes at full size: the second table](where-the-time-goes-2.md)
 - [Where the time goes at full size: the third table, and twice the load](where-the-time-goes-3.md)
+- [Where the time goes at full size: the fourth table](where-the-time-goes-4.md)
 - [Figures of earlier commits](earlier-figures.md)
 - [The goals, and what was measured](last-measurements.md)
 - [What the missed goals are made of](tracing-the-misses.md)

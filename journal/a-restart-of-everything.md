@@ -94,6 +94,7 @@ Three changes take the two bold rows. None is a new way to free a name.
 | **The first two** | 8.7 / 9.4; 7.8 / 9.5; 9.1 / 11.0 | 0; 0; 0 | 33; 35; 37 |
 
 More threads brought the first name 0.6 to 1.6 s sooner, and the last no sooner, so they were left out.
+
 | Two cells on separate machines, one run each, with other changes between them | 535591c7, before | e24847e4 |
 | --- | --: | --: |
 | The last stage had its name, s | 5.6 | 5.2 |
@@ -101,6 +102,8 @@ More threads brought the first name 0.6 to 1.6 s sooner, and the last no sooner,
 | From the start until 90% of the tokens, s | 23 | 20 |
 | The last stream's wait, s | 23.1 | 18.9 |
 
-An earlier run on quieter hosts took 18 s with none of this, so only the second row is clear of the noise. By these tables the target's tokens should be back 2 to 3.5 s sooner. **That had not run at full size when this was written.**
+An earlier run on quieter hosts took 18 s with none of this, so only the second row is clear of the noise. By these tables the target's tokens should have been back 2 to 3.5 s sooner.
+
+**They were not.** In [one run of f102f053](where-the-time-goes-4.md) at full size they took **33 s**, against 31, so the goal is still missed. Stages had names after 9.5 / 10.3 / 10.8 s, and the rebuilds began about a second sooner, but they and the new standbys took longer. Why was not found. No request failed, 3,613 new ones were refused, and the last stream waited 38 s.
 
 **What stands in the way.** Six seconds are the election and two leases, which only a stage's proof of its predecessor's exit would shorten. Seven are computing at nearly all cores. The rest is the cost of protecting the streams again.
