@@ -79,13 +79,13 @@ Percent of their cores, in the first 2 s. The rest was withheld by hosts, and no
 
 - It was not the noticing. Proxies logged 99% of their cuts within 254 ms, and the last verdict came at 559 [M].
 - Nor were the gateways starved: 15 of the 16 lacked at most 8% of their CPU [M].
-- Each accepted 600 to 1,200 resumes a second until it had them all [M], which is about [what its lock allows](a-zones-crowd.md). A proxy waits at most 500 ms for a turn, so the later ones stood in the gateway's line [I]. In the worst cell, about half of the tokens came together, just after the last resume was accepted [M].
+- Each accepted 600 to 1,500 resumes a second until it had them all [M], which is about [what its lock allows](a-zones-crowd.md). A proxy waits at most 500 ms for a turn, so the later ones stood in the gateway's line [I]. In the worst cell, about half of the tokens came together, just after the last resume was accepted [M].
 
-**Those cells have got slower,** on gentler hosts, and their gateways used 41 to 49% of their cores in that second, against 32 to 43 on the sound ones before [M]. The cause was not isolated. Since [zones alternate on the ring](a-zones-last-streams.md), fewer gateways are spared moves, and such gateways used to take the largest crowds quickly [I]. But three with under 15 moves were slow too [M], so a resume may also have got dearer. Only a profile can tell.
+**Those cells have got slower,** on gentler hosts, and their sound gateways used 41 to 49% of their cores in that second, against 32 to 43 before [M]. The cause was not isolated. Since [zones alternate on the ring](a-zones-last-streams.md), fewer gateways are spared moves, and such gateways used to take the largest crowds quickly [I]. But three with under 15 moves were slow too [M], so a resume may also have got dearer. Only a profile can tell.
 
 **A gateway's power loss: one starved proxy.** Every wait of over 620 ms was on one load machine, whose host withheld half of its CPU. Its proxy cut the streams after 1.1 s of silence, and a resume then took about 30 ms [M]. Its own lateness had probably [lengthened its patience](moves-that-pay.md#the-rules), and made it set knocks aside [I]. On the other machines, nine in ten of the long waits were under 310 ms.
 
-**A slow gateway: two starved peers.** Its streams left between 0.4 and 1.8 s. Of those, 44% went to two gateways whose hosts withheld about 30%, and the worst waited 0.7 s more at one of them [M].
+**A slow gateway: two starved peers.** Nine in ten of its streams left between 0.4 and 1.8 s. Of all, 44% went to two gateways whose hosts withheld about 30%, and the worst waited 0.7 s more at one of them [M].
 
 **The calm, the zone's return and the slow stage machine: leaving a starved stage machine.** In each row the worst streams left a machine that lacked 50 to 70% of its CPU, one stage after another, over 0.6 to 0.9 s [M]. The last two began 20 s after their events. Proxies' moves no longer fill the calm: they took 208 streams, against 6,082, and resumes were 16 of the worst 1,000 waits [M].
 
