@@ -27,7 +27,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 | What a step costs, and why | [The cost of a step](cost-of-a-step.md) |
 | What limits 2,000 stages and 100,000 streams | [Where the time goes at full size](where-the-time-goes-4.md) |
 
-All entries follow, by subject.
+[One table](goals-since-ea9b975e.md) has every goal since the last release, met or missed. All entries follow, by subject.
 
 ## The protocol
 
