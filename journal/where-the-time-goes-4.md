@@ -81,7 +81,7 @@ Percent of their cores, in the first 2 s. The rest was withheld by hosts, and no
 - Nor were the gateways starved: 15 of the 16 lacked at most 8% of their CPU [M].
 - Each accepted 600 to 1,500 resumes a second until it had them all [M], which is about [what its lock allows](a-zones-crowd.md). A proxy waits at most 500 ms for a turn, so the later ones stood in the gateway's line [I]. In the worst cell, about half of the tokens came together, just after the last resume was accepted [M].
 
-**Those cells have got slower,** on gentler hosts, and their sound gateways used 41 to 49% of their cores in that second, against 32 to 43 before [M]. The cause was not isolated. Since [zones alternate on the ring](a-zones-last-streams.md), fewer gateways are spared moves, and such gateways used to take the largest crowds quickly [I]. But three with under 15 moves were slow too [M], so a resume may also have got dearer. Only a profile can tell.
+**Those cells have got slower,** on gentler hosts, and their sound gateways used 41 to 49% of their cores in that second, against 32 to 43 before [M]. The cause was not isolated. Since [zones alternate on the ring](a-zones-last-streams.md), fewer gateways are spared moves, and such gateways used to take the largest crowds quickly [I]. But three with under 15 moves were slow too [M], so a resume may also have got dearer. Four gateways' profiles of the loss show no new cost: they used 16% more CPU in all, and writing tokens to clients, whose code is the same, 28% more [M]. So these machines' cores may simply be slower [I].
 
 **A gateway's power loss: one starved proxy.** Every wait of over 620 ms was on one load machine, whose host withheld half of its CPU. Its proxy cut the streams after 1.1 s of silence, and a resume then took about 30 ms [M]. Its own lateness had probably [lengthened its patience](moves-that-pay.md#the-rules), and made it set knocks aside [I]. On the other machines, nine in ten of the long waits were under 310 ms.
 
