@@ -217,6 +217,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [An outside check of the first redesigns after ea9b975e](promise-check-10.md)
 - [An outside check of the book, shared prefixes, the queue and transcripts](promise-check-11.md)
 - [An outside check of drafts, restarts and refusals](promise-check-12.md)
+- [Every scene, profile and case on the release's code](promise-check-13.md)
 - [The policy's mutants leave CI](policy-mutants-leave-ci.md)
 - [The last checks](last-checks.md), [those of the fixes since 95bd87c2](checks-after-95bd87c2.md), and [fresh seeds since ea9b975e](checks-after-ea9b975e.md)
 
