@@ -61,4 +61,7 @@ The product's code is f102f053. A figure of an older commit says so, or its entr
 | **The manual and the code** | | | | |
 | Words in the manual; in the README | 28,000 | 22,000; 1,100 | **30,600; 1,170** | It has more features. [The rest could only be moved](a-manual-by-reader.md), and not saved |
 | A binding has named states, and its parts their own types | 469 methods | | [It has named states](a-bindings-states.md). **`Holder` has 558 methods** | Drafts, shared prefixes and transcripts were added to it |
+| The cases that passed still pass | | All | 124 of 128. **`cell-loses-its-jury` now fails streams** | That is the price of refusing old epochs' results. [Of the other three](promise-check-13.md#cases), one is the paused gateway, and two lacked the CPU for their set-up |
+| The README's tests on two cores | | Pass | They took 31 minutes. One simulated case failed, as on any number of cores | It is now [an expected failure](tests-that-turn-on-a-seed.md) |
+| Every mutant of the policy is caught | | All | [All 403](policy-mutants-leave-ci.md), in parts and on earlier commits | Not run whole on f102f053 |
 | The last checks | | | [The record and the cases](promise-check-13.md), [seeds](checks-after-ea9b975e.md), [timings](in-turn-with-ea9b975e.md), [interfaces](timing-each-interface.md) | |
