@@ -9,16 +9,17 @@ virtual machine that ran nothing else. Both were judged by f102f053's referee, o
 bin/referee -baton BINARY -check-every N -seed SEED WORKLOAD.json
 ```
 
-To fit the time, the calm stretches were shortened, alike for both. Loads and faults are unchanged.
+To fit the time, the calm stretches were shortened, alike for both. Loads and faults are unchanged, but for `peak`'s ramp.
 
 | Workload | Length, s | Faults at, s | Requests whose tokens were checked |
 | --- | --- | --- | --- |
 | `zone-with-proxies` | 73, not 90 | 23, 45, 61 | One in 10 |
 | `real-speed` | 49, not 65 | 24, 31, 38, 44 | All |
+| `peak` | 109, not 140, with a ramp of 78, not 85 | 82, 88, 94, 99, 104 | One in 25 |
 
 Each pair of runs had a new seed. Every run is listed, in the order in which it ran. Times are in ms. A fault's figure
 is the worst extra wait of any stream in its window. *Withheld* is the CPU that the host withheld in the whole run: steal
-time in `/proc/stat`. Every run kept every promise, and no request failed.
+time in `/proc/stat`. No request failed, and every run kept every promise, except f102f053's first of `peak`.
 
 ## zone-with-proxies
 
@@ -50,6 +51,43 @@ f102f053 met every goal in every run. The release missed the zone's and the gate
 Both missed the goal for steps in every run. f102f053 missed the kill's and the move's twice, and the drain's once. The
 release missed those as often or more, and always those for p99 and refusals. A kill costs the same in both: medians of
 108 and 112. The host withheld more in each of the release's runs, which may account for part of its waits.
+
+## peak
+
+| Seed | Commit | Kill (goal 400) | Pause (1,000) | Term (50) | Move (50) | Join (50) | Worst of the run | First token, p99 (2,000) | Extra wait, p50 / p99 | Steps/s (24,500) | CPU µs a step | GiB (14) | Refused | Withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 84631 | ea9b975e | 798 | 674 | 531 | 316 | 1,091 | 1,091 | 5,828 | 29.3 / 538.8 | 23,644 | 736 | 18.3 | 3,742 | 16.8% |
+| 84631 | f102f053 | 1,219 | 806 | 204 | 147 | 147 | **4,477** | **17,817** | 27.0 / 1,562.8 | Not printed | | | 173 | 14.2% |
+| 84632 | ea9b975e | 231 | 309 | 37 | 154 | 184 | 398 | 1,641 | 6.1 / 95.8 | 25,353 | 453 | 15.3 | 0 | 1.4% |
+| 84632 | f102f053 | 187 | 252 | 30 | 36 | 36 | 252 | 2,030 | 6.0 / 57.2 | 25,301 | 473 | 16.3 | 0 | 2.1% |
+| 84633 | ea9b975e | 216 | 393 | 34 | 93 | 93 | 402 | 3,157 | 6.6 / 140.1 | 25,278 | 473 | 17.1 | 161 | 1.7% |
+| 84633 | f102f053 | 266 | 341 | 29 | 34 | 34 | 341 | 2,400 | 6.1 / 58.2 | 25,330 | 455 | 17.2 | 0 | 2.4% |
+
+**On a starved host, f102f053 broke the promise of 5 s, and the release did not.** The referee counted 124 late tokens and 40
+late first tokens. Its examples are a wait from 75.1 to 80.2 s, before any fault, and a first token from 68.0 to 88.6 s. The
+ramp's prompts take most of the machine, and the shorter ramp brings them 9% faster. With a seventh of the CPU withheld
+too, the release refused 3,742 requests, and f102f053 only 173. So the guess is that it now admits more than such a host can
+compute. That is one pair, its logs were not kept, and it has not been traced or repeated.
+
+In the other two pairs, f102f053 met every fault's goal and refused nothing. It missed the first tokens' goal twice, and the
+release once. Both missed the goal for memory. The host was not quiet in these either.
+
+## make bench-serving
+
+Only baton's part ran, since installing Dynamo and Ray did not fit, and their figures do not depend on the commit. Each run
+was `bin/serving -setups '^baton' -runs 1`, just after that commit's run of `peak`. Load went on for 35 s after the store's
+death, not 75. The host withheld 0.3% in the release's first run, and 0.01% in the others. Waits are the worst between two tokens, in s.
+
+| | ea9b975e | f102f053 | ea9b975e, tuned | f102f053, tuned |
+| --- | --- | --- | --- | --- |
+| A worker freezes (goal 0.18) | 0.29; 0.27; 0.26 | 0.23; 0.22; 0.23 | 0.29; 0.25; 0.24 | 0.24; 0.23; 0.23 |
+| A worker is killed | 0.09; 0.07; 0.09 | 0.07; 0.08; 0.08 | 0.10; 0.08; 0.08 | 0.08; 0.09; 0.08 |
+| A front end is killed | 32 lost | 32 lost | 0.05 | 0.05 |
+| No fault, a drain, or the store's pause or death | 0.05 | 0.05 | 0.05 | 0.05 |
+| 1,000 tokens a second on one core | 82; 87; 103 | 128; 106; 131 | 59; 59; 83 | 85; 75; 77 |
+
+No other stream was lost, and none was wrong or unserved. The freeze still misses its goal. The gain in tuned throughput is
+inside the release's range.
 
 ## Earlier: 07e5895b
 
