@@ -35,3 +35,14 @@ Merging the manual's pages weakened no promise. "No step runs twice" lost the ex
 ## Not weaker, but untested
 
 A stage that becomes a guest twice must go on withholding the first epoch's results. At 0a09ad91, every script about guests passed without that rule (`oldResults.lost`), and the audit looked only at a stage's last time as a guest.
+Both have been mended since: a script has the case, with a mutant, and the audit checks each time.
+
+## Later changes, up to the release
+
+These were read, and not run.
+
+| What | Verdict |
+| --- | --- |
+| `TestABusyGatewayFindsALossAFewLooksLater` has [one expected failure](tests-that-turn-on-a-seed.md) | **Weaker.** The limit and the seeds stay, and the bug is listed. But the system was not fixed, and that case has no upper limit now. Runs that need a third look or more rose from 4 to 16 of 50, so the spreading of streams has a real cost there. The release had no such test |
+| f6c93ceb makes the permit as short as it was | No test changed, but **three pass only because they have their old draws again,** which is a change of seed by other means. Their passing shows nothing about the three weaknesses, which are listed as known |
+| `TestAVerdictComesAsTheLastPermitEnds` | It keeps its four seeds, and gains two |
