@@ -4,17 +4,17 @@ To replay a seed, use `make sim SEED=n`, with the mode if one is named. Seeds sh
 
 ## On f102f053
 
-11 of 210,000 failed, or one in 19,000. [The last release](checks-after-95bd87c2.md#fresh-seeds) failed 30 of 311,100. None gave a wrong token, or a reply of an old epoch. The seeds ran in batches from 200100000. These are the batches that had finished of 300,000 that were planned:
+11 of 270,000 failed, or one in 25,000. [The last release](checks-after-95bd87c2.md#fresh-seeds) failed 30 of 311,100. None gave a wrong token, or a reply of an old epoch. The seeds ran in batches from 200100000. These are the batches that had finished of 300,000 that were planned:
 
 | Mode | Seeds | Failed |
 | --- | --: | --: |
-| None named | 175,000 | 9 |
-| `cells`, `tiers`, `juries`, `resumes` | 4,900 each | 0 |
-| `flaws`, `drafts` | 4,200 each | 0 |
-| `prefixes` | 2,800 | 1 |
-| `tickets` | 2,800 | 1 |
-| `forks` | 1,050 | 0 |
-| `troubled zones` | 350 | 0 |
+| None named | 225,000 | 9 |
+| `cells`, `tiers`, `juries`, `resumes` | 6,300 each | 0 |
+| `flaws`, `drafts` | 5,400 each | 0 |
+| `prefixes` | 3,600 | 1 |
+| `tickets` | 3,600 | 1 |
+| `forks` | 1,350 | 0 |
+| `troubled zones` | 450 | 0 |
 
 Each failure was also replayed on 298d1883, to judge the last changes. A pass there proves little, since the seed's faults may differ.
 
