@@ -4,25 +4,25 @@ To replay a seed, use `make sim SEED=n`, with the mode if one is named. Seeds sh
 
 ## On f102f053
 
-11 of 270,000 failed, or one in 25,000. [The last release](checks-after-95bd87c2.md#fresh-seeds) failed 30 of 311,100. None gave a wrong token, or a reply of an old epoch. The seeds ran in batches from 200100000. These are the batches that had finished of 300,000 that were planned:
+12 of 300,000 failed, or one in 25,000. [The last release](checks-after-95bd87c2.md#fresh-seeds) failed 30 of 311,100. None gave a wrong token, or a reply of an old epoch. The seeds ran in batches from 200100000.
 
 | Mode | Seeds | Failed |
 | --- | --: | --: |
-| None named | 225,000 | 9 |
-| `cells`, `tiers`, `juries`, `resumes` | 6,300 each | 0 |
-| `flaws`, `drafts` | 5,400 each | 0 |
-| `prefixes` | 3,600 | 1 |
-| `tickets` | 3,600 | 1 |
-| `forks` | 1,350 | 0 |
-| `troubled zones` | 450 | 0 |
+| None named | 250,000 | 9 |
+| `cells`, `tiers`, `juries`, `resumes` | 7,000 each | 0 |
+| `flaws`, `drafts` | 6,000 each | 0 |
+| `prefixes` | 4,000 | 2 |
+| `tickets` | 4,000 | 1 |
+| `forks` | 1,500 | 0 |
+| `troubled zones` | 500 | 0 |
 
-Each failure was also replayed on 298d1883, to judge the last changes. A pass there proves little, since the seed's faults may differ.
+Each failure but the last of `prefixes` was also replayed on 298d1883, to judge the last changes. A pass there proves little, since the seed's faults may differ.
 
 ### New kinds
 
-None of these has a scripted test.
+The first is fixed. The others have no test.
 
-**205624283: a new stage is never admitted.** A stage's only replica was replaced. The simulator revoked the newcomer's permit 1 ms before its last answers for the book arrived. The review that followed left it out as unreachable, and its return brought no other review. Two streams failed after 30 s. A probe in `signAndJudge` confirmed this. The rule came with the book (20d49bde), so it is new since ea9b975e, and older than 298d1883, where the seed has other faults. In a trial, `reviewBook` stayed waiting while an unjudged newcomer that had told its pages was out of reach. The seed then passed, and seeds 0 to 399 kept their digest. That is not in f102f053.
+**205624283: a new stage is never admitted.** A stage's only replica was replaced. The simulator revoked the newcomer's permit 1 ms before its last answers for the book arrived. The review that followed left it out as unreachable, and its return brought no other review. Two streams failed after 30 s. A probe in `signAndJudge` confirmed this. The rule came with the book (20d49bde), so it is new since ea9b975e, and older than 298d1883, where the seed has other faults. `reviewBook` now stays waiting while an unjudged newcomer that has told its pages is out of reach. The seed then passes, and seeds 0 to 399 keep their digest. Its test replays that seed, so it will lose its meaning when seeds shift. This is the product's only change since f102f053.
 
 **200105653: a successor that becomes a guest never gets its proof.** A stage that was replacing another already served as `NAME/incoming` when a split of 2.3 s ended its lease. It became a guest with one undelivered result. It then traded `NAME/incoming` but claimed `NAME`, so the directory proved nothing, though nobody else had had the name that it left. The stream failed after 30 s. This follows from 1cea0ff3, which has such a stream [fail rather than repeat a step](results-of-an-old-epoch.md#a-freed-name). The seed passes on 298d1883. By its code, a real node claims both names, and has the proof only if the temporary one comes first.
 
@@ -32,7 +32,7 @@ None of these has a scripted test.
 
 ### Known issues
 
-All four fail on 298d1883 too.
+The first four fail on 298d1883 too.
 
 | Seed | What happened | Issue |
 | --- | --- | --- |
@@ -40,6 +40,7 @@ All four fail on 298d1883 too.
 | 205606658 | Four kills in a row hit one request at one position, and it ended with an error | `kills-end-request` |
 | 205600381 | A stage's only replica hung for 23 s, and its successor was killed 2 s later. One request was suspected of both, was kept off the third process, and stalled | `hung-call-holds-bystanders`, `two-kills-hold-request` |
 | `prefixes` 207400113 | A bad request in a crowd with one prefix: 18 processes ended, and three bystanders failed | Listed as not traced. This seed was judged by its endings |
+| `prefixes` 210700149 | The same message, with a bad request | Likewise |
 
 ### False alarms
 

@@ -1,6 +1,6 @@
 # The goals since ea9b975e: met, or missed and why
 
-The product's code is f102f053. A figure of an older commit says so, or its entry does. Semicolons separate runs, and misses are bold. "Before" is what was measured on ea9b975e when the goals were set. Full size is [one run](where-the-time-goes-4.md) of 2,000 stages and 100,000 streams, on hosts that withhold CPU.
+The figures are of f102f053. The product has had [one small fix](checks-after-ea9b975e.md#new-kinds) since. A figure of an older commit says so, or its entry does. Semicolons separate runs, and misses are bold. "Before" is what was measured on ea9b975e when the goals were set. Full size is [one run](where-the-time-goes-4.md) of 2,000 stages and 100,000 streams, on hosts that withhold CPU.
 
 | Goal | Before | Must reach | Now | What stands in the way |
 | --- | --- | --- | --- | --- |
@@ -16,7 +16,7 @@ The product's code is f102f053. A figure of an older commit says so, or its entr
 | `zone-loss`, ms | | 450 | [318 to 341](verdicts-under-a-crowd.md) for a power loss. A later run on a busy host took **496**, and **569** for a cut | Not run again on a quiet host |
 | `machines-lost`, ms | | 300 | **599 to 1,946** | [Its cores are over 90% busy](a-zones-last-streams.md). Halved permits helped, but doubled the heartbeats and still missed |
 | `no-directory`, ms | | 100 and 120 | **52 to 204,** in the simulator | Lost packets cost as much with no fault. Without them it is 18 to 32 |
-| A frozen worker, s | 0.27 to 0.29 | 0.18 | **0.23 to 0.25** | [The floor is 0.2](silence-is-one-fact.md) while a pause of 120 ms is promised to cost no work |
+| A frozen worker, s | 0.27 to 0.29 | 0.18 | **0.22 to 0.24** | [The floor is 0.2](silence-is-one-fact.md) while a pause of 120 ms is promised to cost no work |
 | `paused-gateway-waits-long-at-peak` | Fails | Passes | **Fails** | It is [short of CPU before its pause](bugs/paused-gateway-waits-long-at-peak.md) |
 | A resume goes forward, and the old files are gone | | | It does. **`deposits.go` and `heirs.go` stay** | [Steps repeat without them](a-resume-goes-forward.md) |
 | **Starts and overload** | | | | |
@@ -33,7 +33,7 @@ The product's code is f102f053. A figure of an older commit says so, or its entr
 | The keep-alive, wrong clocks and the rest of those cases | Fail | Pass | [Pass](promise-check-13.md) | |
 | A frozen Llama engine | 23 s | 5 s | [Given up after 2 s](frozen-engines.md), on Linux | |
 | A book of answers in place of votes: six known tests flip | | Six | The votes are gone. **Four** flipped | [A lone signer's history](bugs/lone-signer-bars-sound-machine.md) mirrors one that would give wrong answers |
-| A join in `peak` | 130 ms | 50 ms | 32 to 38 ms, at 07e5895b | |
+| A join in `peak` | 130 ms | 50 ms | 36; 34 ms, and **147** on a starved host | |
 | No result of an old epoch is delivered | Broken | Holds | [Holds](results-of-an-old-epoch.md) | It has a price: such a stream can now fail |
 | The other wrong answers and lost data, and headings in the key file | Open | Fixed | **Two are open** | [`mv` removes a file that it has not read](bugs/folder-move-loses-finished-file.md). [A stored key and a heading can be the same bytes](bugs/capitals-pass-for-key.md) |
 | **[Real sizes](real-sizes-goal-by-goal.md)** | | | | |
@@ -61,6 +61,7 @@ The product's code is f102f053. A figure of an older commit says so, or its entr
 | **The manual and the code** | | | | |
 | Words in the manual; in the README | 28,000 | 22,000; 1,100 | **30,600; 1,170** | It has more features. [The rest could only be moved](a-manual-by-reader.md), and not saved |
 | A binding has named states, and its parts their own types | 469 methods | | [It has named states](a-bindings-states.md). **`Holder` has 558 methods** | Drafts, shared prefixes and transcripts were added to it |
+| `peak`, in turn with the release | | No worse | Level in two pairs. In the third, with 14% of the CPU withheld, **124 waits of over 5 s** | [Not traced](in-turn-with-ea9b975e.md). The release refused 3,742 requests there, and this code 173 |
 | The cases that passed still pass | | All | 124 of 128. **`cell-loses-its-jury` now fails streams** | That is the price of refusing old epochs' results. [Of the other three](promise-check-13.md#cases), one is the paused gateway, and two lacked the CPU for their set-up |
 | The README's tests on two cores | | Pass | They took 31 minutes. One simulated case failed, as on any number of cores | It is now [an expected failure](tests-that-turn-on-a-seed.md) |
 | Every mutant of the policy is caught | | All | [All 403](policy-mutants-leave-ci.md), in parts and on earlier commits | Not run whole on f102f053 |

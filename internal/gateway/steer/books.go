@@ -137,6 +137,10 @@ func (s *Gateway) reviewBook(stage int, now clock.Time) {
 	}
 	s.checks.bookOf(holders[0])
 	s.signAndJudge(b, holders, now)
+	// A newcomer that was out of reach just now has no more to say, so its return would bring no review.
+	b.waiting = b.waiting || slices.ContainsFunc(holders, func(l *listing) bool {
+		return l.Verdict == health.Unreachable && l.conduct.told && l.conduct.standing == wire.Unjudged
+	})
 	s.shareNews(b, holders, now)
 	s.askForDrafts(b, holders, now)
 	if b.caught && s.config.BookCaught != nil {

@@ -315,3 +315,11 @@ func TestAClearedBookIsWrittenAgainByThoseThatServe(t *testing.T) {
 	s.expect(s.book().Edition > 0 && !c.done, "the book is of edition %d, and a stream ended with %v", s.book().Edition, c.err)
 	s.finish()
 }
+
+// In this seed, a stage's only replica is new, and loses its permit just before its last answers arrive.
+func TestANewcomerThatWasBrieflyOutOfReachIsJudged(t *testing.T) {
+	t.Parallel()
+	if r := Run(205624283, tracer()); !r.OK() {
+		t.Fatal(&r)
+	}
+}
